@@ -1,0 +1,1 @@
+"""The shared catalog: one key-value interface with SQLite and etcd back ends."""

@@ -1,0 +1,25 @@
+"""The catalog's key space. Each prefix is followed by the name shown; values are MessagePack."""
+
+FORMAT = "format"  # The catalog's format version, an integer.
+LEADER = "leader"  # ControllerRecord. The revision is the leader's fencing token.
+BARRIER = "barrier"  # Empty. A controller writes it and waits for the event, to catch up its view.
+CONTROLLERS = "controller/"  # <name>: ControllerRecord
+NODES = "node/"  # <name>: NodeRecord
+HEARTBEATS = "heartbeat/"  # <node name>: Heartbeat
+DRAINS = "drain/"  # <node name>: empty. The node receives no new work or copies.
+TOKENS = "token/"  # <digest_bytes of the token>: TokenRecord
+SOURCES = "source/"  # <name>: Source
+ARCHIVES = "archive/"  # <source name>: ArchiveState
+GENERATIONS = "generation/"  # <source name>/<scene key>/<asset>: integer, absent for 0
+IMPORTS = "import/"  # <source name>/<date>/<item id>: ImportRecord
+PINS = "pin/"  # <scene key>: what the first fetch of each granule saw
+OBJECTS = "object/"  # <object id>: ObjectRecord
+JOBS = "job/"  # <job id>: JobRecord
+FAILURES = "failure/"  # <job id>/<batch id>: final cell failures of a live job
+UNITS = "unit/"  # <node name>/<unit id>: assignment
+REPORTS = "report/"  # <unit id>: UnitReport, Zstandard-compressed
+
+
+def get_unit_key(node_name: str, unit_id: str) -> str:
+    """Return the key of an assignment; with an empty `unit_id`, the prefix that the node watches."""
+    return f"{UNITS}{node_name}/{unit_id}"

@@ -1,0 +1,1 @@
+"""Cluster configuration, launch and supervision."""

@@ -1,0 +1,1 @@
+"""The controller: API, planner, scheduler and repair. It never reads pixels."""

@@ -1,0 +1,1 @@
+"""Job-wide outputs: mosaics, tables and STAC collections."""

@@ -1,0 +1,1 @@
+"""User models: bundles, adapters and the runner process."""

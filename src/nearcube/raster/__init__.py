@@ -1,0 +1,1 @@
+"""Pixel code: decode, mask, resample, composite and encode. No network access."""

@@ -1,0 +1,1 @@
+"""Plumbing shared by the daemons: HTTP, TLS, authentication, logs and metrics."""

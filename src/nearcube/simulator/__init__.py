@@ -1,0 +1,1 @@
+"""A simulated archive: a STAC API and COGs generated from a seed."""

@@ -1,0 +1,1 @@
+"""Archives: STAC search, provider profiles, credentials and transfers."""

@@ -1,0 +1,1 @@
+"""Values shared by every process: requests, grids, stamps, plans and records."""

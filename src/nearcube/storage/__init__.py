@@ -1,0 +1,1 @@
+"""Durable objects: files with completion markers, replication and fenced commits."""
