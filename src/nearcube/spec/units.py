@@ -63,6 +63,13 @@ class BuildCell(Record, frozen=True):
     base_cube: ObjectLocation | None  # An earlier cube of the cell that may have equal time steps.
 
 
+class ModelLimits(Record, frozen=True):
+    """Resource limits of one prediction. They are not stamped."""
+
+    timeout: float = 600.0  # Seconds.
+    memory_bytes: int | None = None  # None is the node's default.
+
+
 class BuildUnit(Record, frozen=True, tag="build"):
     """Build and commit cells of one group. Each cell commits or fails by itself."""
 
@@ -76,6 +83,7 @@ class BuildUnit(Record, frozen=True, tag="build"):
     tile_node: str  # If this is another node, the cells' tiles are first copied from it.
     unavailable: tuple[GranuleFailure, ...]  # A cell that needs one of these fails with its reason.
     bundle: ObjectLocation | None
+    model_limits: ModelLimits
     # Object id to the revision of a record whose nodes are all lost, which the commit may overwrite.
     replaceable: dict[str, int]
 
