@@ -1,0 +1,56 @@
+"""Entry point: assembles the commands and turns errors into exit statuses."""
+
+import importlib
+import os
+import sys
+
+import typer
+
+from nearcube.cli.output import ExitStatus, print_progress
+from nearcube.errors import InvalidRequestError, NearcubeError
+
+# Modules of this package whose `app` holds top-level commands, with the names of those commands.
+COMMAND_MODULES: dict[str, tuple[str, ...]] = {}
+# Modules of this package whose `app` is the command group of the same name.
+GROUP_MODULES = ("cluster", "node", "catalog", "source", "store", "token", "simulator")
+
+
+def create_app(command_name: str | None = None) -> typer.Typer:
+    """Create the application. If `command_name` is a known command, only its module is imported."""
+    app = typer.Typer(
+        name="nearcube", no_args_is_help=True, pretty_exceptions_enable=False, rich_markup_mode=None
+    )
+    app.callback()(_handle_global_options)
+    modules = {**COMMAND_MODULES, **{name: (name,) for name in GROUP_MODULES}}
+    selected = [name for name, commands in modules.items() if command_name in commands]
+    for name in selected or modules:
+        module = importlib.import_module(f"nearcube.cli.{name}")
+        app.add_typer(module.app, name=name if name in GROUP_MODULES else None)
+    return app
+
+
+def _print_version(requested: bool) -> None:
+    if requested:
+        from importlib.metadata import version
+
+        print(version("nearcube"))
+        raise typer.Exit
+
+
+def _handle_global_options(
+    version: bool = typer.Option(False, "--version", callback=_print_version, help="Print the version."),
+) -> None:
+    """Build analysis-ready cubes and predictions on the machines that store the imagery."""
+
+
+def main() -> None:
+    """Run the command in `sys.argv`."""
+    try:
+        create_app(sys.argv[1] if len(sys.argv) > 1 else None)(prog_name="nearcube")
+    except BrokenPipeError:
+        # The reader of stdout has exited; this keeps the interpreter's final flush from failing too.
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+        sys.exit(ExitStatus.ERROR)
+    except (NearcubeError, OSError) as error:
+        print_progress(f"Error: {error}")
+        sys.exit(ExitStatus.INVALID_USAGE if isinstance(error, InvalidRequestError) else ExitStatus.ERROR)
