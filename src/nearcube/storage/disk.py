@@ -1,0 +1,117 @@
+"""Disk space accounting for one node."""
+
+import errno
+import os
+import shutil
+import threading
+from collections.abc import Callable
+from types import TracebackType
+from typing import Protocol, Self
+
+from nearcube.errors import OutOfSpaceError
+
+# Left free for the catalog and the logs, which may share the file system: the smaller of the two values.
+_HEADROOM_BYTES = 512 << 20
+_HEADROOM_FRACTION = 0.05
+
+
+class EvictableCache(Protocol):
+    """Data that can be deleted to make space. Both members are used from any thread."""
+
+    @property
+    def size_bytes(self) -> int:
+        """Bytes on disk."""
+
+    def evict(self, byte_count: int, /) -> object:
+        """Delete at least `byte_count` bytes, or as many as are not in use."""
+
+
+def is_out_of_space(error: BaseException | None) -> bool:
+    """Return whether `error` reports a full file system or an exhausted quota."""
+    if isinstance(error, OSError):
+        return error.errno in (errno.ENOSPC, errno.EDQUOT)
+    return isinstance(error, OutOfSpaceError)
+
+
+def sync_path(path: str | os.PathLike[str]) -> None:
+    """Call fsync on the file or directory at `path`."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+class Reservation:
+    """Reserved space. Leaving the context releases it, and converts ENOSPC to `OutOfSpaceError`."""
+
+    def __init__(self, byte_count: int, adjust: Callable[[int], None]) -> None:
+        adjust(byte_count)
+        self._byte_count = byte_count
+        self._adjust = adjust
+
+    def resize(self, byte_count: int) -> None:
+        """Change the reservation to `byte_count`, or raise `OutOfSpaceError`."""
+        self._adjust(byte_count - self._byte_count)
+        self._byte_count = byte_count
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(
+        self, error_type: type | None, error: BaseException | None, traceback: TracebackType | None
+    ) -> None:
+        self.resize(0)
+        if isinstance(error, OSError) and is_out_of_space(error):
+            raise OutOfSpaceError(str(error)) from error
+
+
+class DiskBudget:
+    """Admits writes within the file system's free space and `quota_bytes`. Thread-safe.
+
+    A writer holds a reservation until its bytes are counted in `object_bytes` or `cache.size_bytes`.
+    """
+
+    def __init__(self, directory: str | os.PathLike[str], quota_bytes: int | None = None) -> None:
+        self.cache: EvictableCache | None = None
+        self.object_bytes = 0  # Maintained by the object store.
+        self._directory = directory
+        self._quota_bytes = quota_bytes
+        self._reserved_bytes = 0
+        self._lock = threading.Lock()
+
+    @property
+    def cache_bytes(self) -> int:
+        """Size of the evictable cache."""
+        return 0 if self.cache is None else self.cache.size_bytes
+
+    def get_free_bytes(self) -> int:
+        """Return the bytes that can be reserved without eviction; negative if the budget is exceeded."""
+        usage = shutil.disk_usage(self._directory)
+        free_bytes = usage.free - min(_HEADROOM_BYTES, int(usage.total * _HEADROOM_FRACTION))
+        if self._quota_bytes is not None:
+            free_bytes = min(free_bytes, self._quota_bytes - self.object_bytes - self.cache_bytes)
+        return free_bytes - self._reserved_bytes
+
+    def reserve(self, byte_count: int) -> Reservation:
+        """Reserve `byte_count` bytes, or raise `OutOfSpaceError`.
+
+        If space is short, `cache.evict` runs in the calling thread, while this object holds no lock.
+        """
+        return Reservation(byte_count, self._adjust_reserved)
+
+    def _adjust_reserved(self, byte_count: int) -> None:
+        previous_cache_bytes = None
+        while True:
+            with self._lock:
+                shortfall = byte_count - self.get_free_bytes() if byte_count > 0 else 0
+                if shortfall <= 0:
+                    self._reserved_bytes += byte_count
+                    return
+            cache_bytes = self.cache_bytes
+            if self.cache is None or shortfall > cache_bytes or cache_bytes == previous_cache_bytes:
+                raise OutOfSpaceError(
+                    f"cannot reserve {byte_count} bytes in {self._directory}: {shortfall} more are required"
+                )
+            previous_cache_bytes = cache_bytes
+            self.cache.evict(shortfall)
