@@ -3,7 +3,6 @@
 from bisect import bisect_left, bisect_right
 from operator import attrgetter
 
-import msgspec
 import xxhash
 
 from nearcube.errors import NearcubeError, NotFoundError

@@ -116,7 +116,7 @@ class ObjectReader:
             yield self.read_extent(extent)[max(start - extent.start, 0) : end - extent.start]
 
     def read_file(self, name: str, start: int = 0, end: int | None = None) -> bytes:
-        """Return `file[start:end]` of the logical file `name`. A range of exactly one extent is not copied."""
+        """Return `file[start:end]` of the logical file `name`. A whole single extent is not copied."""
         return b"".join(self.iterate_file(name, start, end))
 
     def close(self) -> None:
