@@ -10,7 +10,11 @@ from nearcube.cli.output import ExitStatus, print_progress
 from nearcube.errors import InvalidRequestError, NearcubeError
 
 # Modules of this package whose `app` holds top-level commands, with the names of those commands.
-COMMAND_MODULES: dict[str, tuple[str, ...]] = {}
+COMMAND_MODULES = {
+    "build": ("plan", "submit", "prefetch", "retry", "schema"),
+    "jobs": ("jobs", "status", "wait", "cells", "fetch-plan", "cancel", "delete"),
+    "maintenance": ("verify", "gc"),
+}
 # Modules of this package whose `app` is the command group of the same name.
 GROUP_MODULES = ("cluster", "node", "catalog", "source", "store", "token", "simulator")
 

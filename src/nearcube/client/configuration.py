@@ -22,6 +22,12 @@ class ClientConfiguration(Record, frozen=True):
     urls: tuple[str, ...] = ()  # Other controllers of the cluster.
     ca_file: str | None = None  # Relative to the configuration file.
 
+    def __post_init__(self) -> None:
+        if not self.url.startswith(("http://", "https://")):
+            raise ConfigurationError(f"The cluster URL {self.url!r} must start with http:// or https://")
+        if not (self.token.isascii() and self.token.isprintable()):
+            raise ConfigurationError("The token contains a line break or another invalid character")
+
     def __repr__(self) -> str:
         return f"ClientConfiguration(url={self.url!r})"
 
@@ -49,8 +55,8 @@ def find_configuration(
     An explicit `path` takes precedence over the environment. A file's token is sent only to that file's URLs.
     """
     if path is None:
-        url = url or os.environ.get("NEARCUBE_URL")
-        token = token or os.environ.get("NEARCUBE_TOKEN")
+        url = url or os.environ.get("NEARCUBE_URL", "").strip()
+        token = token or os.environ.get("NEARCUBE_TOKEN", "").strip()
         path = os.environ.get("NEARCUBE_CONFIG")
     file_path = Path(path).expanduser() if path else get_default_path()
     try:
