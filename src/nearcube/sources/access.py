@@ -1,0 +1,96 @@
+"""Authorization of each request to an archive, at the time that it is sent."""
+
+from collections.abc import Mapping
+from urllib.parse import unquote, urlsplit
+
+import urllib3
+
+from nearcube.sources.credentials import OAuthSession, TokenCache, read_secret, request_sas_token
+from nearcube.sources.errors import ArchiveResponseError
+from nearcube.sources.hrefs import (
+    SIGNING_ITEM_MARKER,
+    append_query,
+    get_origin,
+    is_http_url,
+    remove_credentials,
+    resolve_remote_href,
+)
+from nearcube.sources.responses import describe_url, open_response, read_document
+from nearcube.sources.s3 import S3Signer
+from nearcube.sources.stac import Item
+from nearcube.spec.source import BearerAuth, OAuth, SasAuth, Source
+
+_PLANETARY_COMPUTER = "https://planetarycomputer.microsoft.com"
+
+
+class ArchiveAccess:
+    """Adds a source's credentials to requests for its own origins and buckets. Thread-safe."""
+
+    def __init__(self, source: Source) -> None:
+        self._origins = {get_origin(url) for url in (source.url, *source.credential_origins) if url}
+        self._auth = source.auth
+        if self._auth is None and get_origin(_PLANETARY_COMPUTER) in self._origins:
+            self._auth = SasAuth(f"{_PLANETARY_COMPUTER}/api/sas/v1/token")
+        self._pool = urllib3.PoolManager()
+        self._s3 = S3Signer(source.s3)
+        self._oauth = OAuthSession(self._auth, self._pool) if isinstance(self._auth, OAuth) else None
+        self._tokens: TokenCache[str] = TokenCache()
+        self._signed_urls: TokenCache[dict[str, str]] = TokenCache()
+
+    def authorize(
+        self, href: str, method: str = "GET", headers: Mapping[str, str] | None = None
+    ) -> tuple[str, dict[str, str]]:
+        """Return the HTTP URL and the headers with which to request `href`. Neither may be logged.
+
+        Call it for every attempt and every redirect. It blocks while a token is requested, and then may raise
+        TransientArchiveError; any other ArchiveUnavailableError is final.
+        """
+        headers = dict(headers or {})
+        if href.startswith("s3://"):
+            return self._s3.sign_request(href, method, headers)
+        url, _, item_url = href.partition(SIGNING_ITEM_MARKER)
+        if item_url:
+            signed_urls = self._signed_urls.get_value(
+                item_url, lambda: self._read_signed_urls(unquote(item_url))
+            )
+            url = signed_urls.get(url, url)
+        return self._add_credentials(url, headers)
+
+    def invalidate(self) -> None:
+        """Discard cached tokens and signatures, after a 401 or 403. Does not block."""
+        self._tokens.clear()
+        self._signed_urls.clear()
+
+    def _add_credentials(self, url: str, headers: dict[str, str]) -> tuple[str, dict[str, str]]:
+        if not is_http_url(url):
+            raise ArchiveResponseError(f"{describe_url(url)!r} is not an HTTP, HTTPS or S3 URL")
+        if isinstance(self._auth, SasAuth):
+            return self._add_sas_token(self._auth, url), headers
+        if get_origin(url) in self._origins:
+            if isinstance(self._auth, BearerAuth):
+                headers["Authorization"] = f"Bearer {read_secret(self._auth.token)}"
+            elif self._oauth:
+                headers["Authorization"] = f"Bearer {self._tokens.get_value('', self._oauth.request_token)}"
+        return url, headers
+
+    def _add_sas_token(self, settings: SasAuth, url: str) -> str:
+        parts, origin = urlsplit(url), get_origin(url)
+        segments = parts.path.split("/")[1:]
+        if parts.scheme == "https" and parts.netloc.endswith(".blob.core.windows.net"):
+            segments.insert(0, parts.netloc.partition(".")[0])
+        elif origin not in self._origins or origin == get_origin(settings.token_url):
+            return url
+        if len(segments) < 3:  # On the source's other origins, paths are /<account>/<container>/<blob>.
+            return url
+        account, container = segments[:2]
+        token = self._tokens.get_value(
+            f"{account}/{container}", lambda: request_sas_token(settings, self._pool, account, container)
+        )
+        return append_query(remove_credentials(url), token)
+
+    def _read_signed_urls(self, item_url: str) -> tuple[dict[str, str], float]:
+        url, headers = self._add_credentials(item_url, {})
+        with open_response(self._pool, "GET", url, headers) as response:
+            item = read_document(response, item_url, Item)
+        urls = [resolve_remote_href(item.decode_asset(key).href, item_url) for key in item.assets]
+        return {remove_credentials(url): url for url in urls}, 60.0
