@@ -2,7 +2,7 @@
 
 FORMAT = "format"  # The catalog's format version, an integer.
 LEADER = "leader"  # ControllerRecord. The revision is the leader's fencing token.
-BARRIER = "barrier"  # Empty. A controller writes it and waits for the event, to catch up its view.
+SEQUENCE = "sequence"  # Random id of the leader's latest transaction, which makes its retries idempotent.
 CONTROLLERS = "controller/"  # <name>: ControllerRecord
 NODES = "node/"  # <name>: NodeRecord
 HEARTBEATS = "heartbeat/"  # <node name>: Heartbeat

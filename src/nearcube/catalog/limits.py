@@ -22,13 +22,19 @@ def check_transaction(conditions: Mapping[str, int], writes: Mapping[str, bytes 
         raise InvalidRequestError(f"The transaction has {size} bytes; the limit is {MAX_TRANSACTION_BYTES}")
 
 
-def split_writes(writes: Iterable[tuple[str, bytes | None]]) -> Iterator[dict[str, bytes | None]]:
-    """Group `writes`, in order, into the fewest transactions that respect the limits."""
+def split_writes(
+    writes: Iterable[tuple[str, bytes | None]], reserved_count: int = 0
+) -> Iterator[dict[str, bytes | None]]:
+    """Group `writes`, in order, into transactions that have room for `reserved_count` small operations."""
+    max_count, max_size = (
+        MAX_TRANSACTION_OPERATIONS - reserved_count,
+        MAX_TRANSACTION_BYTES - 100 * reserved_count,
+    )
     batch: dict[str, bytes | None] = {}
     batch_size = 0
     for key, value in writes:
         size = _measure_write(key, value)
-        if batch and (len(batch) == MAX_TRANSACTION_OPERATIONS or batch_size + size > MAX_TRANSACTION_BYTES):
+        if batch and (len(batch) == max_count or batch_size + size > max_size):
             yield batch
             batch, batch_size = {}, 0
         batch[key] = value

@@ -1,0 +1,139 @@
+"""Turns the scenes that jobs lack into fetch units."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Generator
+from contextlib import closing
+from itertools import islice
+
+from nearcube.controller.assignments import AssignedTarget, Assignment, FetchWork
+from nearcube.controller.job_run import JobRun
+from nearcube.controller.leader_state import LeaderState
+from nearcube.spec.encoding import digest_bytes
+
+_SCENES_PER_UNIT = 4
+# Scenes of one job queued on a fetching node, for each connection or worker, whichever are more.
+_QUEUE_DEPTH = 6
+# Ingest takes about a quarter of a core for each 20 MB/s connection, so a node can serve several.
+_CONNECTIONS_PER_NODE = 4
+# A fill stops this many buildable cells a worker ahead, so that it never evicts its own unused tiles.
+_MAX_BACKLOG_PER_WORKER = 200
+
+_Fill = tuple[int, list[AssignedTarget]]
+
+
+def dispatch_fills(state: LeaderState, run: JobRun) -> None:
+    """Top up the queues of the nodes that fill scenes for `run`."""
+    if not any(run.fill_queues):
+        return
+    nodes = state.membership.schedulable_nodes
+    worker_count = sum(node.worker_count for node in nodes.values())
+    if not nodes or run.counts["queued"] > _MAX_BACKLOG_PER_WORKER * worker_count:
+        return
+    archive_counts: Counter[str] = Counter()
+    import_counts: Counter[str] = Counter()
+    for unit, work in state.units.fetches.items():
+        if unit.assignment.job_id == run.job_id:
+            (archive_counts if work.connection_count else import_counts)[unit.node] += len(work.fills)
+    with closing(_take_fills(state, run, is_imported=False)) as fills:
+        _dispatch_archive_fills(state, run, fills, archive_counts)
+    capacity = _QUEUE_DEPTH * worker_count - import_counts.total()
+    if capacity >= _QUEUE_DEPTH * worker_count // 2:
+        with closing(_take_fills(state, run, is_imported=True)) as fills:
+            _dispatch_import_fills(state, run, list(islice(fills, capacity)), import_counts)
+
+
+def allocate_connections(
+    max_connections: int, held: dict[str, int], worker_counts: dict[str, int]
+) -> dict[str, int]:
+    """Divide `max_connections` among the nodes of `worker_counts`, in its order.
+
+    A node keeps its entry of `held` while it has fetch units, so the sum never exceeds the cap.
+    """
+    free_count = max_connections - sum(held.values())
+    if free_count < 0:
+        return {}  # The cap was lowered: let the assigned units end first.
+    allocation = {name: count for name, count in held.items() if name in worker_counts}
+    even_share = math.ceil(max_connections / len(worker_counts))
+    for name, worker_count in worker_counts.items():
+        if free_count and name not in held:
+            allocation[name] = min(free_count, max(even_share, min(_CONNECTIONS_PER_NODE, 2 * worker_count)))
+            free_count -= allocation[name]
+    return allocation
+
+
+def _dispatch_archive_fills(
+    state: LeaderState, run: JobRun, fills: Generator[_Fill, None, None], scene_counts: Counter[str]
+) -> None:
+    source = state.view.sources.get(run.plan.source)
+    if source is None or not run.fill_queues[False]:
+        return
+    nodes = state.membership.schedulable_nodes
+    held = {
+        unit.node: work.connection_count
+        for unit, work in state.units.fetches.items()
+        if work.source == source.name and work.connection_count
+    }
+    # A stable order keeps a source's open connections and learned limits on the same nodes.
+    names = sorted(nodes, key=lambda name: digest_bytes(f"{source.name}/{name}".encode()))
+    allocation = allocate_connections(
+        source.max_connections, held, {name: nodes[name].worker_count for name in names}
+    )
+    depths = {
+        name: _QUEUE_DEPTH * max(count, nodes[name].worker_count) + _SCENES_PER_UNIT
+        for name, count in allocation.items()
+        if not state.membership.is_backing_off(name)
+    }
+    while depths:
+        name = min(depths, key=lambda name: scene_counts[name] / depths[name])
+        if scene_counts[name] >= depths[name] or not (batch := dict(islice(fills, _SCENES_PER_UNIT))):
+            return
+        scene_counts[name] += len(batch)
+        _create_fetch_unit(state, run, name, allocation[name], batch)
+
+
+def _dispatch_import_fills(
+    state: LeaderState, run: JobRun, fills: list[_Fill], scene_counts: Counter[str]
+) -> None:
+    nodes = state.membership.schedulable_nodes
+    batches: defaultdict[str, list[_Fill]] = defaultdict(list)
+    for fill in fills:
+        item = state.view.objects.get_object(run.plan.scenes[fill[0]].import_id or "")
+        holders = [name for name in item.record.nodes if name in nodes] if item else []
+        name = min(holders or nodes, key=lambda name: scene_counts[name] / nodes[name].worker_count)
+        scene_counts[name] += 1
+        batches[name].append(fill)
+    for name, batch in batches.items():
+        for start in range(0, len(batch), _SCENES_PER_UNIT):
+            _create_fetch_unit(state, run, name, 0, dict(batch[start : start + _SCENES_PER_UNIT]))
+
+
+def _take_fills(state: LeaderState, run: JobRun, is_imported: bool) -> Generator[_Fill, None, None]:
+    """Yield the next scenes to fill. Closing the generator requeues those that another job is filling."""
+    postponed = []
+    nodes = state.membership.up_nodes
+    try:
+        while run.fill_queues[is_imported]:
+            scene_index = run.pop_scene(is_imported)
+            if run.plan.scenes[scene_index].key in state.units.by_claim:
+                postponed.append(scene_index)
+                continue
+            targets = [
+                AssignedTarget(group.index, position, cell_mask, name, nodes[name].boot_id)
+                for group, position, cell_mask in run.find_fill_targets(scene_index)
+                if (name := group.tiles.node) in nodes
+            ]
+            if targets:
+                yield scene_index, targets
+    finally:
+        run.queue_scenes(postponed)
+
+
+def _create_fetch_unit(
+    state: LeaderState, run: JobRun, name: str, connection_count: int, fills: dict[int, list[AssignedTarget]]
+) -> None:
+    scene_keys = tuple(run.plan.scenes[index].key for index in fills)
+    boot_id = state.membership.up_nodes[name].boot_id
+    work = FetchWork(run.plan.source, connection_count, fills)
+    assignment = Assignment(run.job_id, run.user, boot_id, scene_keys, work)
+    state.units.create_unit(name, assignment, state.membership.clock)

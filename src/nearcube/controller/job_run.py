@@ -1,0 +1,219 @@
+"""The leader's state of one planned job. It is derived from the plan and the catalog."""
+
+import heapq
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from nearcube.controller.assignments import UnitTable
+from nearcube.controller.group_tiles import GroupTiles
+from nearcube.controller.lineage import create_lineage, digest_request_fields
+from nearcube.controller.membership import Membership
+from nearcube.controller.object_index import ObjectIndex
+from nearcube.controller.plan import Plan, PlanCell, PlanGroup
+from nearcube.spec.cells import CellGroup
+from nearcube.spec.records import JobRecord, ObjectRecord
+from nearcube.spec.units import CellFailure, GranuleFailure
+
+
+@dataclass(eq=False)
+class GroupRun:
+    """State of one group's cells. The integer fields that end in `_mask` are cell masks."""
+
+    index: int
+    plan: PlanGroup
+    tiles: GroupTiles
+    done_mask: int = 0
+    unbuilt_mask: int = 0  # Pending, without a saved cube.
+    waiting_mask: int = 0  # Unbuilt, and lacking tiles.
+    running_mask: int = 0  # Claimed by a unit of any job.
+    failures: dict[int, CellFailure] = field(default_factory=dict)
+    attempt_counts: Counter[int] = field(default_factory=Counter)
+    counts: Counter[str] = field(default_factory=Counter)  # The group's share of `JobRun.counts`.
+    queued_nodes: tuple[str, ...] = ()  # Keys of `JobRun.queues` under which the group appears.
+
+    @property
+    def is_finished(self) -> bool:
+        """Whether every cell is done or failed."""
+        return self.done_mask.bit_count() + len(self.failures) == len(self.plan.cells)
+
+    def iterate_cells(self, cell_mask: int) -> Iterator[PlanCell]:
+        """Yield the cells in `cell_mask`."""
+        return (planned for planned in self.plan.cells if cell_mask >> planned.cell.index & 1)
+
+    def create_cell_group(self, cell_mask: int) -> CellGroup:
+        """Return the cells in `cell_mask` as a message to a node."""
+        return CellGroup(self.plan.key, tuple(planned.cell for planned in self.iterate_cells(cell_mask)))
+
+
+class JobRun:
+    """Cell states and work queues of a build or prefetch job."""
+
+    def __init__(self, job: JobRecord, plan: Plan) -> None:
+        self.job_id = job.status.job_id
+        self.user = job.status.user
+        self.request = job.request
+        self.is_prefetch = job.status.kind == "prefetch"
+        self.is_loaded = False  # Whether every group has been refreshed once.
+        self.plan = plan
+        times = np.array([scene.time for scene in plan.scenes], np.float64)
+        self.groups = [
+            GroupRun(index, group, GroupTiles(group, times)) for index, group in enumerate(plan.groups)
+        ]
+        self.cell_count = sum(len(group.cells) for group in plan.groups)
+        self.counts: Counter[str] = Counter()  # Cells by state, and artifacts by kind and origin.
+        self.totals: Counter[str] = Counter()  # Counters of `Progress`.
+        self.failure_counts: Counter[str] = Counter()  # By reason.
+        self.finished_counts: Counter[str] = Counter()  # Cells by the node that built them.
+        self.queues: defaultdict[str, dict[GroupRun, int]] = defaultdict(dict)  # Buildable cells by node.
+        self.dirty_groups = set(self.groups)
+        self.unplaced_groups: set[GroupRun] = set()
+        self.unavailable: dict[int, dict[str, GranuleFailure]] = {}  # By scene index and granule id.
+        self.full_nodes: set[str] = set()
+        self.fill_queues: tuple[list[int], list[int]] = ([], [])  # Heaps of archive and imported scenes.
+        self._is_queued = np.zeros(len(plan.scenes), bool)
+        template = plan.template
+        self._request_fields = digest_request_fields(
+            template.recipe, template.region, template.model, template.library_versions
+        )
+        # A lab's own grid may repeat a cell under two ids, so an artifact can belong to several groups.
+        self._groups_by_artifact: dict[str, tuple[GroupRun, ...]] = {}
+        self._groups_by_scene: list[list[GroupRun]] = [[] for _ in plan.scenes]
+        for group in self.groups:
+            for planned in group.plan.cells:
+                for object_id in planned.artifact_ids:
+                    self._groups_by_artifact[object_id] = (
+                        *self._groups_by_artifact.get(object_id, ()),
+                        group,
+                    )
+            for scene_index in group.tiles.scene_indices.tolist():
+                self._groups_by_scene[scene_index].append(group)
+            for planned in group.iterate_cells(~int(np.bitwise_or.reduce(group.tiles.cell_masks))):
+                message = f"Source {plan.source!r} has no scene of this cell in the date range"
+                self.record_failure(group, CellFailure(planned.cell.index, "no_imagery", message))
+
+    @property
+    def is_finished(self) -> bool:
+        """Whether every cell is done or failed."""
+        return self.counts["done"] + self.failure_counts.total() == self.cell_count
+
+    def get_lineage(self, planned: PlanCell) -> str:
+        """Return the lineage of the artifacts of `planned`."""
+        return create_lineage(planned.cell.geobox, planned.scenes_digest, self._request_fields)
+
+    def mark_artifacts(self, object_ids: Iterable[str]) -> None:
+        """Schedule a refresh of the groups whose records or claims changed."""
+        for object_id in self._groups_by_artifact.keys() & object_ids:
+            self.dirty_groups.update(self._groups_by_artifact[object_id])
+
+    def record_failure(self, group: GroupRun, failure: CellFailure) -> None:
+        """Fail a cell for good."""
+        if failure.cell_index not in group.failures and not group.done_mask >> failure.cell_index & 1:
+            group.failures[failure.cell_index] = failure
+            self.failure_counts[failure.reason] += 1
+            self.dirty_groups.add(group)
+
+    def unplace_group(self, group: GroupRun) -> None:
+        """Discard what is known about the tiles of `group`."""
+        group.tiles.assign_node(None, None)
+        self.dirty_groups.add(group)
+
+    def find_fill_targets(self, scene_index: int) -> list[tuple[GroupRun, int, int]]:
+        """Return (group, position of the scene, cell mask) for each placed group that lacks the scene."""
+        targets = []
+        for group in self._groups_by_scene[scene_index]:
+            if group.waiting_mask and group.tiles.node is not None:
+                position = int((group.tiles.scene_indices == scene_index).argmax())
+                if cell_mask := int(group.tiles.get_fillable_masks()[position]) & group.waiting_mask:
+                    targets.append((group, position, cell_mask))
+        return targets
+
+    def queue_scenes(self, scene_indices: Iterable[int]) -> None:
+        """Add scenes to the fill queues."""
+        for index in scene_indices:
+            if not self._is_queued[index]:
+                self._is_queued[index] = True
+                heapq.heappush(self.fill_queues[self.plan.scenes[index].import_id is not None], index)
+
+    def pop_scene(self, is_imported: bool) -> int:
+        """Remove and return the first scene of a fill queue."""
+        index = heapq.heappop(self.fill_queues[is_imported])
+        self._is_queued[index] = False
+        return index
+
+    def refresh_group(
+        self, group: GroupRun, objects: ObjectIndex, membership: Membership, units: UnitTable
+    ) -> None:
+        """Derive the cell states, counts and queue entries of `group` again."""
+        self.dirty_groups.discard(group)
+        counts: Counter[str] = Counter()
+        queued: Counter[str] = Counter()
+        group.done_mask = group.unbuilt_mask = group.running_mask = 0
+        for planned, records in self._read_saved_records(group, objects, membership):
+            bit = 1 << planned.cell.index
+            for record in records:
+                counts[f"{record.kind}_{'built' if record.job_id == self.job_id else 'reused'}"] += 1
+            holders = [[name for name in record.nodes if name in membership.up_nodes] for record in records]
+            if planned.cell.index in group.failures or not all(holders):
+                continue  # An artifact whose nodes are all down is neither reusable nor lost yet.
+            if len(records) == len(planned.artifact_ids):
+                group.done_mask |= bit
+                continue
+            has_cube = bool(records) and records[0].kind == "cube"
+            if not has_cube:
+                group.unbuilt_mask |= bit
+            if not units.by_claim.keys().isdisjoint(planned.artifact_ids[has_cube:]):
+                group.running_mask |= bit
+            elif has_cube:
+                queued[holders[0][0]] |= bit
+        self._refresh_tiles(group)
+        if ready_mask := group.unbuilt_mask & ~group.waiting_mask & ~group.running_mask:
+            if self.is_prefetch:
+                group.done_mask = ready_mask
+            elif group.tiles.node is not None:
+                queued[group.tiles.node] |= ready_mask
+        counts["done"] = group.done_mask.bit_count()
+        counts["waiting"] = group.waiting_mask.bit_count()
+        counts["running"] = group.running_mask.bit_count()
+        counts["queued"] = sum(cell_mask.bit_count() for cell_mask in queued.values())
+        self.counts.subtract(group.counts)
+        self.counts.update(counts)
+        group.counts = counts
+        self._replace_queue_entries(group, queued)
+
+    def _read_saved_records(
+        self, group: GroupRun, objects: ObjectIndex, membership: Membership
+    ) -> Iterator[tuple[PlanCell, list[ObjectRecord]]]:
+        cells = group.plan.cells
+        object_ids = () if self.is_prefetch else [name for cell in cells for name in cell.artifact_ids]
+        saved = {
+            object_id: item.record
+            for object_id, item in objects.get_objects(object_ids).items()
+            if not membership.is_object_lost(item)
+        }
+        for planned in cells:
+            yield planned, [saved[object_id] for object_id in planned.artifact_ids if object_id in saved]
+
+    def _refresh_tiles(self, group: GroupRun) -> None:
+        group.waiting_mask = group.unbuilt_mask & ~group.running_mask
+        if not group.waiting_mask:
+            return
+        tiles = group.tiles
+        if tiles.node is None:
+            self.unplaced_groups.add(group)
+            return
+        group.waiting_mask &= int(np.bitwise_or.reduce(tiles.get_missing_masks()))
+        if group.waiting_mask:
+            indices = tiles.scene_indices[tiles.get_fillable_masks() & np.uint64(group.waiting_mask) != 0]
+            self.queue_scenes(indices[~self._is_queued[indices]].tolist())
+
+    def _replace_queue_entries(self, group: GroupRun, queued: Counter[str]) -> None:
+        for name in set(group.queued_nodes) - queued.keys():
+            self.queues[name].pop(group, None)
+            if not self.queues[name]:
+                del self.queues[name]
+        for name, cell_mask in queued.items():
+            self.queues[name][group] = cell_mask
+        group.queued_nodes = tuple(queued)
