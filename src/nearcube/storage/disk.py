@@ -22,8 +22,8 @@ class EvictableCache(Protocol):
     def size_bytes(self) -> int:
         """Bytes on disk."""
 
-    def evict(self, byte_count: int, /) -> object:
-        """Delete at least `byte_count` bytes, or as many as are not in use."""
+    def evict(self, byte_count: int, /) -> int:
+        """Delete at least `byte_count` bytes, or as many as are not in use; return the bytes freed."""
 
 
 def is_out_of_space(error: BaseException | None) -> bool:
@@ -33,15 +33,6 @@ def is_out_of_space(error: BaseException | None) -> bool:
     return isinstance(error, OutOfSpaceError)
 
 
-def sync_path(path: str | os.PathLike[str]) -> None:
-    """Call fsync on the file or directory at `path`."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
-
-
 class Reservation:
     """Reserved space. Leaving the context releases it, and converts ENOSPC to `OutOfSpaceError`."""
 
@@ -49,11 +40,21 @@ class Reservation:
         adjust(byte_count)
         self._byte_count = byte_count
         self._adjust = adjust
+        self._is_released = False
+        self._lock = threading.Lock()
 
     def resize(self, byte_count: int) -> None:
-        """Change the reservation to `byte_count`, or raise `OutOfSpaceError`."""
-        self._adjust(byte_count - self._byte_count)
-        self._byte_count = byte_count
+        """Change the reservation to `byte_count`, or raise `OutOfSpaceError`.
+
+        A coroutine reserves 0 bytes and runs this method in a thread, so that its cancellation leaks nothing.
+        """
+        difference = byte_count - self._byte_count
+        self._adjust(difference)
+        with self._lock:
+            if self._is_released:
+                self._adjust(-difference)
+            else:
+                self._byte_count = byte_count
 
     def __enter__(self) -> Self:
         return self
@@ -61,7 +62,9 @@ class Reservation:
     def __exit__(
         self, error_type: type | None, error: BaseException | None, traceback: TracebackType | None
     ) -> None:
-        self.resize(0)
+        with self._lock:
+            self._is_released = True
+            self._adjust(-self._byte_count)
         if isinstance(error, OSError) and is_out_of_space(error):
             raise OutOfSpaceError(str(error)) from error
 

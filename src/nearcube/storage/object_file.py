@@ -22,6 +22,7 @@ from nearcube.storage.marker import (
 MAX_EXTENT_BYTES = 1 << 20  # Bounds the bytes that a verified read of a small range has to checksum.
 _MAGIC = b"NEARCUBE"
 _FOOTER = struct.Struct("<Q32s8s")  # Marker size, marker digest, magic number.
+FOOTER_BYTES = _FOOTER.size
 
 
 def encode_footer(marker_size: int, marker_digest: str) -> bytes:

@@ -1,0 +1,186 @@
+"""The object files on one node's disk. The directory tree is the only index."""
+
+import errno
+import os
+import re
+import secrets
+import shutil
+import threading
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from nearcube.errors import InvalidRequestError
+from nearcube.service.files import create_private_directory, sync_directory
+from nearcube.spec.records import ObjectRecord
+from nearcube.storage.disk import DiskBudget
+from nearcube.storage.marker import CorruptObjectError
+from nearcube.storage.object_file import ObjectReader, create_record
+
+_PREFIX_LENGTH = 3  # 4,096 directories: with 2 million objects, a lookup by id lists 500 names.
+_FILE_NAME = re.compile(r"([0-9a-f]{64})\.([0-9a-z]{1,32})")
+
+
+class Copy(NamedTuple):
+    """One attempt of an object on this node."""
+
+    id: str
+    attempt: str
+
+
+def create_attempt() -> str:
+    """Return a new attempt id."""
+    return secrets.token_hex(6)
+
+
+class ObjectStore:
+    """Installs, lists, verifies and deletes copies. The methods block and are thread-safe."""
+
+    def __init__(self, data_directory: Path, disk: DiskBudget) -> None:
+        """Open the store. The caller has the directory's lock, so every staged file is a leftover."""
+        self.disk = disk
+        self._staging_directory = data_directory / "staging"
+        self._directory = str(data_directory / "objects")
+        self._lock = threading.Lock()
+        self._condemned: set[Copy] = set()
+        self._pin_counts: Counter[str] = Counter()
+        self._durable_directories: set[str] = set()
+        shutil.rmtree(self._staging_directory, ignore_errors=True)
+        create_private_directory(self._staging_directory)
+        create_private_directory(Path(self._directory))
+
+    def get_path(self, copy: Copy) -> str:
+        """Return the path of `copy`, whose fields may come from a request."""
+        name = f"{copy.id}.{copy.attempt}"
+        if not _FILE_NAME.fullmatch(name):
+            raise InvalidRequestError(f"invalid object id {copy.id!r} or attempt {copy.attempt!r}")
+        return f"{self._directory}/{name[:_PREFIX_LENGTH]}/{name}"
+
+    @contextmanager
+    def create_staging_path(self) -> Iterator[str]:
+        """Yield an unused path in the staging directory, and delete what it names afterwards."""
+        path = f"{self._staging_directory}/{secrets.token_hex(8)}"
+        try:
+            yield path
+        finally:
+            if os.path.isdir(path):
+                shutil.rmtree(path, ignore_errors=True)
+            else:
+                with suppress(FileNotFoundError):
+                    os.unlink(path)
+
+    @contextmanager
+    def pin_object(self, object_id: str) -> Iterator[None]:
+        """Keep sweeps from deleting `object_id` during its commit. Use it in the event loop's thread."""
+        self._pin_counts[object_id] += 1
+        try:
+            yield
+        finally:
+            self._pin_counts[object_id] -= 1
+            if not self._pin_counts[object_id]:
+                del self._pin_counts[object_id]
+
+    def install_copy(self, copy: Copy, staged_path: str) -> None:
+        """Make the finished object file at `staged_path` durable, and then visible as `copy`."""
+        path = self.get_path(copy)
+        directory = os.path.dirname(path)
+        if directory not in self._durable_directories:
+            os.makedirs(directory, exist_ok=True)
+        with open(staged_path, "rb", buffering=0) as file:
+            os.fsync(file.fileno())
+            size = os.fstat(file.fileno()).st_size
+        with self._lock:
+            replaced_size = self.get_size(copy) or 0
+            os.replace(staged_path, path)
+            self._condemned.discard(copy)
+            self.disk.object_bytes += size - replaced_size
+        self.sync_name(copy)
+
+    def sync_name(self, copy: Copy) -> None:
+        """Make the name of `copy` durable; a crash may have interrupted `install_copy` after the rename."""
+        directory = os.path.dirname(self.get_path(copy))
+        sync_directory(directory)
+        if directory not in self._durable_directories:
+            sync_directory(self._directory)
+            self._durable_directories.add(directory)
+
+    def get_size(self, copy: Copy) -> int | None:
+        """Return the size of `copy`, or None if it is absent."""
+        try:
+            return os.stat(self.get_path(copy)).st_size
+        except FileNotFoundError:
+            return None
+
+    def list_copies(self, id_prefix: str) -> list[Copy]:
+        """Return the copies whose id starts with `id_prefix`."""
+        if len(id_prefix) >= _PREFIX_LENGTH:
+            directories = [id_prefix[:_PREFIX_LENGTH]]
+        else:
+            directories = [name for name in os.listdir(self._directory) if name.startswith(id_prefix)]
+        copies = []
+        for directory in directories:
+            with suppress(FileNotFoundError, NotADirectoryError):
+                for name in os.listdir(f"{self._directory}/{directory}"):
+                    if name.startswith(id_prefix) and (match := _FILE_NAME.fullmatch(name)):
+                        copies.append(Copy(*match.groups()))
+        return copies
+
+    def open_copy(self, copy: Copy) -> ObjectReader:
+        """Return a reader of `copy`, or raise `FileNotFoundError` or `CorruptObjectError`."""
+        reader = ObjectReader(self.get_path(copy))
+        header = reader.marker.header
+        if (header.id, header.attempt) != copy:
+            reader.close()
+            raise CorruptObjectError(reader.path, f"the marker belongs to {header.id}.{header.attempt}")
+        return reader
+
+    def verify_copy(self, copy: Copy) -> ObjectRecord | None:
+        """Read all of `copy`. Return its record without nodes, or None if it is absent or damaged."""
+        try:
+            with self.open_copy(copy) as reader:
+                for _, extent in reader.marker.list_extents():
+                    reader.read_extent(extent)
+                return create_record(reader.marker.header, reader.marker_digest, reader.size)
+        except (OSError, CorruptObjectError) as error:
+            if is_copy_damaged(error):
+                return None
+            raise
+
+    def confirm_copies(self, copies: Iterable[Copy]) -> frozenset[str]:
+        """Return the ids of those `copies` that exist, and exempt them from the running sweep."""
+        with self._lock:
+            present = [copy for copy in copies if self.get_size(copy) is not None]
+            self._condemned.difference_update(present)
+        return frozenset(copy.id for copy in present)
+
+    def condemn_copies(self, copies: Iterable[Copy]) -> None:
+        """Make `copies` the only ones that `delete_condemned` may delete."""
+        with self._lock:
+            self._condemned = set(copies)
+
+    def delete_condemned(self, copy: Copy) -> int:
+        """Delete `copy` unless it is pinned or was confirmed since it was condemned; return the bytes freed."""
+        with self._lock:
+            return self._unlink(copy) if copy in self._condemned and copy.id not in self._pin_counts else 0
+
+    def delete_copy(self, copy: Copy) -> None:
+        """Delete the damaged `copy`."""
+        with self._lock:
+            self._unlink(copy)
+
+    def _unlink(self, copy: Copy) -> int:
+        size = self.get_size(copy)
+        if size is None:
+            return 0
+        os.unlink(self.get_path(copy))
+        self.disk.object_bytes -= size
+        return size
+
+
+def is_copy_damaged(error: BaseException) -> bool:
+    """Return whether a read's `error` is the copy's fault, and not a shortage of memory or descriptors."""
+    if isinstance(error, OSError):
+        return error.errno in (errno.ENOENT, errno.EIO, errno.EBADMSG)
+    return isinstance(error, CorruptObjectError)

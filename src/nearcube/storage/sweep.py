@@ -1,0 +1,76 @@
+"""Deleting the copies that no record names, safely beside commits (journal/commit-protocol.md)."""
+
+import asyncio
+from collections.abc import Collection
+from contextlib import suppress
+
+from nearcube.errors import OutOfSpaceError
+from nearcube.service.failpoints import check_failpoint
+from nearcube.spec.node_calls import SweepResult
+from nearcube.storage import metrics, records
+from nearcube.storage.context import StorageContext
+from nearcube.storage.repair import replicate_objects
+from nearcube.storage.store import Copy
+from nearcube.storage.threads import DISK_THREADS
+
+
+class Sweeper:
+    """Deletes the local copies that the catalog does not attribute to this node, or puts them to use."""
+
+    def __init__(self, context: StorageContext) -> None:
+        self._context = context
+        self._store = context.store
+        self._lock = asyncio.Lock()
+
+    async def sweep_copies(self, keep_ids: Collection[str]) -> SweepResult:
+        """Delete the unneeded copies, except those of `keep_ids` that have no record."""
+        async with self._lock:
+            candidates = await self.restore_copies(keep_ids)
+            if not candidates:
+                return SweepResult(0, 0)
+            # A receipt given after this line exempts its copies. One given before it either has been used
+            # when the records are read again below, or is invalidated by the registration.
+            await DISK_THREADS.run(self._store.condemn_copies, candidates)
+            await self._context.registration.register()
+            check_failpoint("sweep.fenced")
+            unneeded, _ = await self._classify_copies(candidates, keep_ids)
+            sizes = [size for size in await DISK_THREADS.map(self._store.delete_condemned, unneeded) if size]
+            await DISK_THREADS.run(self._store.condemn_copies, ())
+        metrics.SWEPT_COPIES.inc(len(sizes))
+        return SweepResult(len(sizes), sum(sizes))
+
+    async def restore_copies(self, keep_ids: Collection[str] = ()) -> list[Copy]:
+        """Add this node to the under-replicated records that it has a copy of; return the unneeded copies."""
+        candidates = []
+        for prefix in records.ID_PREFIXES:
+            copies = await DISK_THREADS.run(self._store.list_copies, prefix)
+            unneeded, restorable_ids = await self._classify_copies(copies, keep_ids)
+            candidates += unneeded
+            with suppress(OutOfSpaceError):
+                await replicate_objects(self._context, restorable_ids)
+        return candidates
+
+    async def _classify_copies(
+        self, copies: list[Copy], keep_ids: Collection[str]
+    ) -> tuple[list[Copy], list[str]]:
+        settings = self._context.settings
+        unneeded, restorable_ids = [], []
+        for batch in records.split_batches(copies, 2048):
+            saved = await records.read_records(self._context.catalog, {copy.id for copy in batch})
+            nodes = await self._context.peer_table.get_nodes()
+            for copy in batch:
+                record = saved.get(copy.id)
+                if record is None:
+                    if copy.id not in keep_ids:
+                        unneeded.append(copy)
+                    continue
+                live_count = sum(nodes[name].is_live for name in record.nodes if name in nodes)
+                if record.attempt != copy.attempt:
+                    if live_count:  # Otherwise a build may adopt this attempt in place of the lost one.
+                        unneeded.append(copy)
+                elif settings.name not in record.nodes:
+                    if live_count >= settings.replica_count:
+                        unneeded.append(copy)
+                    else:
+                        restorable_ids.append(copy.id)
+        return unneeded, restorable_ids
