@@ -59,9 +59,9 @@ def resolve_remote_href(href: str, base_url: str) -> str:
     return href if href.startswith(_REMOTE_PREFIXES) else ""
 
 
-def create_stored_href(href: str, base_url: str, item_url: str) -> str:
+def create_stored_href(href: str, item_url: str) -> str:
     """Return the form of an archive's `href` that may be stored and shown to users."""
-    url = resolve_remote_href(href, base_url)
+    url = resolve_remote_href(href, item_url)
     unsigned_url = remove_credentials(url)
     if unsigned_url == url:
         return url

@@ -14,6 +14,7 @@ _FIELD_NAMES = {
     "size": "file:size",
     "checksum": "file:checksum",
     "checksums": "nearcube:checksums",
+    "item_properties": "nearcube:properties",
     "proj_epsg": "proj:epsg",
     "proj_code": "proj:code",
     "proj_wkt2": "proj:wkt2",
@@ -44,9 +45,11 @@ class Asset(Band):
     """A file of an item."""
 
     href: str = ""
+    type: str | None = None
     size: int | None = None
     checksum: str | None = None
     checksums: tuple[str, ...] = ()  # Of an imported file: its other multihashes.
+    item_properties: dict[str, Any] | None = None  # Of an imported file: its item's, if since replaced.
     bands: list[Band] | None = None
     raster_bands: list[Band] | None = None
     eo_bands: list[Band | int] | None = None  # Indices before STAC 1.0.

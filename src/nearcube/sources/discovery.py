@@ -1,0 +1,171 @@
+"""The scenes of a request: the archive's items and the imported ones, reduced and versioned."""
+
+import sys
+import threading
+from collections.abc import Iterable, Iterator, Mapping, Set
+from contextlib import closing
+
+import shapely
+
+from nearcube.errors import InvalidRequestError
+from nearcube.sources.acquisitions import Candidate, get_datastrip, select_processings
+from nearcube.sources.errors import ArchiveUnavailableError
+from nearcube.sources.etags import resolve_etags
+from nearcube.sources.footprints import compute_acquisition_time, create_footprint
+from nearcube.sources.granules import PENDING_ETAG, ItemReducer
+from nearcube.sources.imports import ITEM_ERRORS, decode_imported_item, merge_import_records
+from nearcube.sources.profiles import create_profile
+from nearcube.sources.search import search_archive
+from nearcube.sources.session import ArchiveSession
+from nearcube.sources.slices import AREA_MARGIN, compute_time_range, create_slices
+from nearcube.sources.stac import Item
+from nearcube.spec.recipe import Recipe
+from nearcube.spec.records import ImportRecord
+from nearcube.spec.request_values import suggest_name
+from nearcube.spec.scenes import Scene, pack_scene, unpack_scene
+from nearcube.spec.source import Source
+
+MAX_GRANULE_COUNT = 2_500_000
+_MAX_PROCESSINGS = 2  # Of an acquisition, on average: the limit that applies before they are compared.
+
+
+def find_scenes(
+    source: Source,
+    recipe: Recipe,
+    area: shapely.Geometry,
+    imports: Iterable[ImportRecord] = (),
+    generations: Mapping[str, int] | None = None,
+    pinned_item_ids: Set[str] | None = None,
+    cancel: threading.Event | None = None,
+) -> Iterator[tuple[Scene, shapely.Geometry]]:
+    """Yield each scene that intersects `area`, with its footprint, ordered by time and item id.
+
+    Geometries are in EPSG:4326, split at the antimeridian. The scenes include those of the recipe's solar
+    days at every longitude of `area`, so the caller filters them for each cell. With `pinned_item_ids`, only
+    those items are yielded, even if they have been reprocessed since. The result is complete, or else
+    ArchiveUnavailableError is raised, as it is soon after `cancel` is set.
+    """
+    if area.is_empty:
+        return
+    collector = _SceneCollector(source, recipe, area, imports, generations or {}, pinned_item_ids)
+    with closing(ArchiveSession(source, cancel)) as session:
+        if source.url:
+            slices = create_slices(area, *collector.time_range, session.thread_count)
+            search_archive(session, source.url, slices, collector.add_listed_items)
+        candidates = collector.select_candidates()
+        resolved_scenes = session.map_parallel(
+            lambda candidate: resolve_etags(session, unpack_scene(candidate.packed_scene)),
+            [candidate for candidate in candidates if candidate.needs_etags],
+        )
+        candidates.reverse()
+        while candidates:  # Each candidate is released as the caller stores its scene.
+            candidate = candidates.pop()
+            scene = next(resolved_scenes) if candidate.needs_etags else unpack_scene(candidate.packed_scene)
+            yield scene, candidate.footprint
+
+
+class _SceneCollector:
+    """Filters items as their pages arrive, and keeps each one only as a packed scene."""
+
+    def __init__(
+        self,
+        source: Source,
+        recipe: Recipe,
+        area: shapely.Geometry,
+        imports: Iterable[ImportRecord],
+        generations: Mapping[str, int],
+        pinned_item_ids: Set[str] | None,
+    ) -> None:
+        self.time_range = compute_time_range(recipe.start, recipe.end, area)
+        self._source, self._recipe, self._generations = source, recipe, generations
+        self._profile = create_profile(source)
+        self._area = area
+        shapely.prepare(area)
+        self._pinned_item_ids = pinned_item_ids
+        self._imports: dict[str, ImportRecord] = {}
+        for record in imports:
+            self._imports[record.item_id] = merge_import_records(self._imports.get(record.item_id), record)
+        self._lock = threading.Lock()  # A prepared geometry is not thread-safe.
+        self._item_ids: set[str] = set()
+        self._candidates: list[Candidate] = []
+        # Requested bands that only the items can validate and that none has had so far.
+        self._unseen_bands = set() if self._profile.band_aliases else set(recipe.source_bands)
+        self._asset_keys: set[str] = set()
+
+    def add_listed_items(self, items: list[Item], document_url: str) -> None:
+        """Add items of the archive, ignoring repeats. Thread-safe."""
+        with self._lock:
+            for item in items:
+                item_id = str(item.id)
+                if item_id not in self._item_ids:
+                    self._item_ids.add(item_id)
+                    record = self._imports.pop(item_id, None)
+                    self._add_item(item, decode_imported_item(record) if record else None, document_url)
+
+    def select_candidates(self) -> list[Candidate]:
+        """Add the imported items that the archive did not list, and hand over the final scenes."""
+        for record in self._imports.values():
+            self._add_item(None, decode_imported_item(record), "")
+        candidates, self._candidates = self._candidates, []
+        if self._pinned_item_ids is None:
+            candidates = list(select_processings(candidates))
+        intersects = shapely.intersects(self._area, [candidate.footprint for candidate in candidates] or None)
+        candidates = [candidate for index, candidate in enumerate(candidates) if intersects[index]]
+        self._check_granule_count(len(candidates))
+        if candidates and self._unseen_bands:
+            band = min(self._unseen_bands)
+            hint = suggest_name(band, sorted(self._asset_keys))
+            raise InvalidRequestError(f"bands: no item of source {self._source.name!r} has {band!r}; {hint}")
+        return sorted(candidates, key=lambda candidate: (candidate.time, candidate.item_id))
+
+    def _add_item(self, listed: Item | None, imported: Item | None, document_url: str) -> None:
+        item = listed or imported
+        assert item is not None
+        if self._pinned_item_ids is not None and str(item.id) not in self._pinned_item_ids:
+            return
+        try:
+            if item.id == "":
+                raise ValueError("it has no id")
+            footprint = create_footprint(item)
+            if not shapely.dwithin(self._area, footprint, AREA_MARGIN):
+                return
+            time = compute_acquisition_time(item, footprint)
+            if not self.time_range[0] <= time <= self.time_range[1]:
+                return
+            reducer = ItemReducer(
+                self._source, self._profile, self._generations, listed, imported, document_url
+            )
+            scene = reducer.create_scene(self._recipe, time)
+        except InvalidRequestError:
+            raise
+        except ITEM_ERRORS as error:
+            raise ArchiveUnavailableError(
+                f"the item {item.id!r} of source {self._source.name!r} is invalid: {error}"
+            ) from None
+        if self._unseen_bands:
+            bands = zip(self._recipe.source_bands, scene.bands, strict=True)
+            keys = item.assets.keys() | (imported.assets if imported else ())
+            self._unseen_bands -= {band for band, granule in bands if granule.asset in keys}
+            self._asset_keys = keys
+        self._candidates.append(
+            Candidate(
+                scene.item_id,
+                time,
+                sys.intern(scene.tile),
+                sys.intern(self._profile.get_platform(item)),
+                get_datastrip(item),
+                reducer.processing,
+                footprint,
+                pack_scene(scene),
+                PENDING_ETAG in [granule.etag for granule in scene.granules + scene.offset_evidence],
+            )
+        )
+        self._check_granule_count(len(self._candidates) // _MAX_PROCESSINGS)
+
+    def _check_granule_count(self, scene_count: int) -> None:
+        granule_count = scene_count * (len(self._recipe.source_bands) + bool(self._recipe.read_rule.mask))
+        if granule_count > MAX_GRANULE_COUNT:
+            raise InvalidRequestError(
+                f"the request needs {granule_count:,} granules or more; the limit is {MAX_GRANULE_COUNT:,}. "
+                "Split the region or the date range"
+            )

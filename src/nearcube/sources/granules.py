@@ -1,0 +1,139 @@
+"""Reduction of a STAC item to the versioned granules that a recipe reads."""
+
+from collections.abc import Mapping
+
+import blake3
+import msgspec
+from msgspec.structs import replace
+
+from nearcube.sources.hrefs import create_stored_href, resolve_remote_href
+from nearcube.sources.imports import DERIVED_PROPERTY
+from nearcube.sources.profiles.base import Conversion, Profile
+from nearcube.sources.stac import Asset, Item
+from nearcube.spec.recipe import Recipe
+from nearcube.spec.scenes import Granule, Scene
+from nearcube.spec.source import Source
+
+PENDING_ETAG = ""  # Of a granule that has no version until the archive is asked for its ETag.
+_MASK_CONVERSION = Conversion(1.0, 0.0, None)
+
+
+def create_id(*parts: object) -> str:
+    """Return the first 32 digits of the digest of `parts`, which hold no mapping."""
+    return blake3.blake3(msgspec.json.encode(parts)).hexdigest(16)
+
+
+class ItemReducer:
+    """Builds the scene of one item, as the archive lists it, as it was imported, or both."""
+
+    def __init__(
+        self,
+        source: Source,
+        profile: Profile,
+        generations: Mapping[str, int],
+        listed: Item | None,
+        imported: Item | None,
+        document_url: str,
+    ) -> None:
+        item = listed or imported
+        assert item is not None
+        self._item, self._listed, self._imported = item, listed, imported
+        self._profile = profile
+        self._s3 = source.s3
+        self._generations = generations
+        self._scene_key = create_id(source.name, source.collection, str(item.id))
+        self_href = next(iter(item.get_hrefs("self")), "")
+        self._item_url = resolve_remote_href(self_href, document_url) or document_url
+        self._is_offset_doubtful = False
+        self._first_asset: Asset | None = None
+        self.processing = profile.get_processing(item)
+
+    def create_scene(self, recipe: Recipe, time: float) -> Scene:
+        """Return the scene, in which some granules may still have PENDING_ETAG."""
+        bands = tuple([self._create_granule(band) for band in recipe.source_bands])
+        mask = self._create_granule(None) if recipe.read_rule.mask else None
+        evidence: tuple[Granule, ...] = ()
+        if self._is_offset_doubtful:
+            evidence = self._create_granule(self._profile.resolve_band("red")), self._create_granule(None)
+        item = self._item
+        tile, epsg = self._profile.get_tile(item), item.get_epsg(self._first_asset)
+        return Scene(self._scene_key, str(item.id), time, tile, epsg, bands, mask, evidence)
+
+    def _find_asset(self, item: Item | None, band: str | None) -> tuple[str, int, Asset | None]:
+        if item is None:
+            return "", 0, None
+        key, index = (
+            self._profile.locate_mask(item) if band is None else self._profile.locate_band(item, band)
+        )
+        asset = item.decode_asset(key) if key in item.assets else None
+        self._first_asset = self._first_asset or asset
+        return key, index, asset
+
+    def _create_granule(self, band: str | None) -> Granule:
+        """Return the granule of `band`, or of the mask for None."""
+        key, index, listed = self._find_asset(self._listed, band)
+        granule = self._create_listed_granule(band, key, index, listed) if listed else None
+        imported_key, imported_index, imported = self._find_asset(self._imported, band)
+        if imported is None:
+            key = key or imported_key
+            return granule or Granule(create_id(self._scene_key, key, "absent"), key, "")
+        if granule and granule.checksum in (imported.checksum, *imported.checksums):
+            return replace(granule, href=imported.href, size=imported.size, checksum=imported.checksum)
+
+        item = self._get_imported_metadata(imported)
+        # A file that came without metadata is taken to follow the conventions of the asset that it replaces.
+        has_conversion = imported.get_conversion(imported_index, item.properties)[:2] != (None, None)
+        described = imported if has_conversion or listed is None else replace(listed, type=imported.type)
+        return Granule(
+            create_id(self._scene_key, imported_key, imported.checksum),
+            imported_key,
+            imported.href,
+            imported.size,
+            imported.checksum,
+            None,
+            imported_index,
+            *self._get_conversion(item, band, described, imported_index),
+        )
+
+    def _get_imported_metadata(self, asset: Asset) -> Item:
+        """Return the item whose properties describe the imported `asset`."""
+        assert self._imported is not None
+        item = replace(self._imported, properties=asset.item_properties or self._imported.properties)
+        if DERIVED_PROPERTY in item.properties or not any(self._profile.get_processing(item)):
+            item.properties = self._item.properties | item.properties
+        return item
+
+    def _create_listed_granule(self, band: str | None, key: str, index: int, asset: Asset) -> Granule | None:
+        href = create_stored_href(self._select_href(asset), self._item_url)
+        if not href:
+            return None
+        checksum = asset.checksum.lower() if asset.checksum else None
+        generation = self._generations.get(f"{self._scene_key}/{key}", 0)
+        return Granule(
+            create_id(self._scene_key, key, checksum or (self.processing, asset.size), generation),
+            key,
+            href,
+            asset.size,
+            checksum,
+            None if checksum or any(self.processing) else PENDING_ETAG,
+            index,
+            *self._get_conversion(self._item, band, asset, index),
+        )
+
+    def _select_href(self, asset: Asset) -> str:
+        """Return the location of `asset` for which the source has credentials."""
+        if not asset.alternate:
+            return asset.href
+        alternates = [str(entry.get("href")) for entry in asset.alternate.values() if isinstance(entry, dict)]
+        hrefs, s3 = [asset.href, *alternates], self._s3
+        prefixes = [f"s3://{bucket}/" for bucket in s3.signed_buckets] + ([] if s3.endpoint else ["http"])
+        return next((href for prefix in prefixes for href in hrefs if href.startswith(prefix)), asset.href)
+
+    def _get_conversion(
+        self, item: Item, band: str | None, asset: Asset, index: int
+    ) -> tuple[float, float, float | None]:
+        conversion = (
+            _MASK_CONVERSION if band is None else self._profile.get_conversion(item, band, asset, index)
+        )
+        self._is_offset_doubtful |= conversion.is_doubtful
+        return conversion[:3]
