@@ -53,8 +53,12 @@ class _StoreThread:
 
     async def close(self) -> None:
         """Finish the queued calls and close the connection."""
-        await asyncio.wrap_future(self.executor.submit(lambda: self._store and self._store.close()))
-        self.executor.shutdown()
+        await asyncio.wrap_future(self.executor.submit(self._close_store))
+
+    def _close_store(self) -> None:
+        if self._store:
+            self._store.close()
+            self._store = None
 
 
 class SqliteCatalog(Catalog):

@@ -52,6 +52,13 @@ def write_private_file(path: Path, data: bytes) -> None:
         file.write(data)
 
 
+def update_private_file(path: Path, data: bytes) -> None:
+    """Write `data` to `path` with mode 0600, creating its directory, unless the file already holds it."""
+    if not path.exists() or path.read_bytes() != data:
+        create_private_directory(path.parent)
+        write_private_file(path, data)
+
+
 @contextmanager
 def lock_directory(directory: Path, timeout: float = 5) -> Iterator[None]:
     """Create `directory` and hold its exclusive lock, waiting up to `timeout` seconds for another process.

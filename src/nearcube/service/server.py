@@ -19,6 +19,7 @@ from nearcube.service.files import lock_directory
 from nearcube.service.logs import configure_logging
 from nearcube.service.metrics import get_metrics, record_request_metrics
 from nearcube.service.peers import MESSAGE_CONTENT_TYPE
+from nearcube.service.supervision import monitor_supervisor
 from nearcube.service.tls import create_server_context
 from nearcube.spec.encoding import decode, encode
 from nearcube.spec.records import TokenRecord
@@ -177,6 +178,7 @@ def run_daemon(
     settings = msgspec.json.decode(Path(sys.argv[1]).read_bytes(), type=settings_type)
     configure_logging(settings.name)
     _raise_open_file_limit()
+    monitor_supervisor()
     try:
         with lock_directory(Path(settings.data_dir)):
             logger.info("Starting")

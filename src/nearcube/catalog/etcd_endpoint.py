@@ -1,0 +1,122 @@
+"""gRPC calls to one etcd member."""
+
+import asyncio
+from collections.abc import Awaitable, Iterable
+from pathlib import Path
+from typing import Any, TypeVar
+
+import grpc
+from aetcd import rpc
+
+from nearcube.errors import UnavailableError
+from nearcube.spec.settings import TlsSettings
+
+T = TypeVar("T")
+
+# Holds the generation whose members have enough copies to accept clients; see `nearcube.cluster.member`.
+SERVING_KEY = b"nearcube-serving"
+TERMS_PER_GENERATION = 10**9
+REQUIRE_LEADER = (("hasleader", "true"),)  # A member that knows no leader refuses the call at once.
+
+_READ_INDEX_TIMEOUT = 0.2
+_CHANNEL_OPTIONS = {
+    "grpc.enable_http_proxy": 0,
+    "grpc.use_local_subchannel_pool": 1,
+    "grpc.max_receive_message_length": -1,
+    "grpc.initial_reconnect_backoff_ms": 100,
+    "grpc.max_reconnect_backoff_ms": 200,
+    "grpc.min_reconnect_backoff_ms": 5000,  # Despite its name, the timeout of a connection attempt.
+    "grpc.keepalive_time_ms": 10_000,  # etcd disconnects clients that ping within 5 s.
+    "grpc.keepalive_timeout_ms": 5000,
+}
+
+
+class NotSubmittedError(UnavailableError):
+    """The call did not reach the Raft log, so even a write can be repeated."""
+
+
+def get_generation(term: int) -> int:
+    """Return the generation of a Raft `term`: 0 for an etcd that nearcube does not supervise."""
+    return term // TERMS_PER_GENERATION
+
+
+async def wait_for_first_success(attempts: Iterable[Awaitable[T]]) -> T:
+    """Return the first result of the concurrent `attempts` and cancel the rest; raise if all fail."""
+    tasks = [asyncio.ensure_future(attempt) for attempt in attempts]
+    messages = []
+    try:
+        pending = set(tasks)
+        while pending:
+            done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            for task in sorted(done, key=tasks.index):
+                try:
+                    return task.result()
+                except UnavailableError as error:
+                    messages.append(str(error))
+        raise UnavailableError("; ".join(sorted(set(messages))))
+    finally:
+        for task in tasks:
+            discard_task(task)
+
+
+def discard_task(task: asyncio.Future[Any]) -> None:
+    """Cancel `task`, and keep asyncio from logging an exception that it has already raised."""
+    task.cancel()
+    task.add_done_callback(lambda task: task.cancelled() or task.exception())
+
+
+class EtcdEndpoint:
+    """A channel to the member at `address` ("host:port")."""
+
+    def __init__(self, address: str, tls: TlsSettings | None) -> None:
+        self.address = address
+        options = list(_CHANNEL_OPTIONS.items())
+        if tls:
+            paths = (tls.ca_file, tls.key_file, tls.certificate_file)
+            credentials = grpc.ssl_channel_credentials(*(Path(path).read_bytes() for path in paths))
+            self._channel = grpc.aio.secure_channel(address, credentials, options)
+        else:
+            self._channel = grpc.aio.insecure_channel(address, options)
+        self.kv = rpc.KVStub(self._channel)
+        self.watch = rpc.WatchStub(self._channel)
+        self.cluster = rpc.ClusterStub(self._channel)
+        self.maintenance = rpc.MaintenanceStub(self._channel)
+
+    async def call(self, method: Any, request: Any, timeout: float = 5.0) -> Any:
+        """Call `method` of one of this endpoint's stubs, and raise `UnavailableError` if it fails."""
+        try:
+            return await method(request, timeout=timeout, metadata=REQUIRE_LEADER)
+        except grpc.aio.AioRpcError as error:
+            details = error.details() or error.code().name
+            is_refusal = details.startswith(("etcdserver: no leader", "failed to connect to all addresses"))
+            error_type = NotSubmittedError if is_refusal else UnavailableError
+            raise error_type(f"etcd at {self.address}: {details}") from None
+
+    async def read_keys(self, keys: Iterable[bytes], timeout: float = 5.0) -> Any:
+        """Return the `TxnResponse` of a linearizable read of `keys`.
+
+        If a member's ReadIndex message is dropped, as in an election, all its reads block for over 6 s.
+        A slow read is therefore also sent through the Raft log, by a write in the branch that is never taken.
+        """
+        reads = [rpc.RequestOp(request_range=rpc.RangeRequest(key=key)) for key in keys]
+        direct_read = asyncio.create_task(self.call(self.kv.Txn, rpc.TxnRequest(success=reads), timeout))
+        try:
+            await asyncio.wait([direct_read], timeout=_READ_INDEX_TIMEOUT)
+            if direct_read.done():
+                return direct_read.result()
+            write = rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=reads[0].request_range.key))
+            request = rpc.TxnRequest(success=reads, failure=[write])
+            return await wait_for_first_success([direct_read, self.call(self.kv.Txn, request, timeout)])
+        finally:
+            discard_task(direct_read)
+
+    async def probe_quorum(self, timeout: float) -> tuple[Any, bool]:
+        """Return the header of a linearizable read, and whether the generation accepts clients."""
+        response = await self.read_keys([SERVING_KEY], timeout)
+        values = [pair.value for pair in response.responses[0].response_range.kvs]
+        generation = get_generation(response.header.raft_term)
+        return response.header, generation == 0 or values == [b"%d" % generation]
+
+    async def close(self) -> None:
+        """Close the channel."""
+        await self._channel.close()

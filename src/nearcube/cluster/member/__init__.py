@@ -1,0 +1,1 @@
+"""Supervisor of one etcd member."""
