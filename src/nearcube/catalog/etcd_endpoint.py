@@ -117,6 +117,14 @@ class EtcdEndpoint:
         generation = get_generation(response.header.raft_term)
         return response.header, generation == 0 or values == [b"%d" % generation]
 
+    async def get_status(self, timeout: float = 5.0) -> Any:
+        """Return the member's `StatusResponse`."""
+        return await self.call(self.maintenance.Status, rpc.StatusRequest(), timeout)
+
+    async def list_members(self) -> list[Any]:
+        """Return the cluster's `Member` entries, as far as this member has applied the log."""
+        return list((await self.call(self.cluster.MemberList, rpc.MemberListRequest())).members)
+
     async def close(self) -> None:
         """Close the channel."""
         await self._channel.close()

@@ -68,7 +68,7 @@ class EndpointSelector:
     async def call(
         self, send: Callable[[EtcdEndpoint], Awaitable[Any]], *, is_write: bool = False, timeout: float = 5.0
     ) -> Any:
-        """Return the response of `send`, retrying for `timeout` seconds. A write is submitted at most once."""
+        """Return the response of `send`, retrying for `timeout` seconds. A write is applied at most once."""
         try:
             async with asyncio.timeout(timeout):
                 while True:

@@ -2,7 +2,7 @@
 
 FORMAT = "format"  # The catalog's format version, an integer.
 BACKUP = "backup"  # Empty. A backup writes it, and holds the catalog as of that write.
-RESTORE = "restore"  # Empty. Present until a restore is complete; daemons refuse to start meanwhile.
+RESTORE = "restore"  # The digest of the backup being restored. Daemons refuse to start meanwhile.
 BOOTSTRAPS = "bootstrap/"  # <token key>: empty. This first token was registered once, and may be revoked.
 LEADER = "leader"  # ControllerRecord. The revision is the leader's fencing token.
 SEQUENCE = "sequence"  # Random id of the leader's latest transaction, which makes its retries idempotent.

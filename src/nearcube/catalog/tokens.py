@@ -10,7 +10,7 @@ from nearcube.errors import AuthenticationError
 from nearcube.spec.encoding import decode, digest_bytes
 from nearcube.spec.records import TokenRecord
 
-_CLUSTER_CALLER = TokenRecord(user="cluster", role="cluster")
+CLUSTER_CALLER = TokenRecord(user="cluster", role="cluster")
 
 
 def generate_token() -> str:
@@ -48,7 +48,7 @@ class TokenTable:
         A token that is not in the copy is looked up in the catalog, so a new token works at once.
         """
         if hmac.compare_digest(token.encode(), self._cluster_token):
-            return _CLUSTER_CALLER
+            return CLUSTER_CALLER
         key = get_token_key(token)
         if key in self._values:
             return decode(self._values[key], TokenRecord)

@@ -1,8 +1,8 @@
 """`nearcube catalog`: inspect, recover, back up and restore the catalog."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Coroutine, Iterable
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
@@ -10,6 +10,7 @@ from nearcube.cli.output import JsonOption, format_table, print_progress, print_
 from nearcube.cluster.configuration import read_configuration
 from nearcube.cluster.member.protocol import MemberStatus
 from nearcube.cluster.member_client import MemberClient
+from nearcube.spec.settings import CatalogSettings
 
 app = typer.Typer(help="Inspect, recover, back up and restore the catalog.", no_args_is_help=True)
 
@@ -52,6 +53,21 @@ def remove_member(name: str, config: ConfigurationOption, as_json: JsonOption = 
     print_result({"removed": name}, as_json, f"Removed the member {name}.")
 
 
+def _run_transfer(
+    transfer: Callable[[CatalogSettings, Path], Coroutine[Any, Any, int]], config: Path, file: Path
+) -> int:
+    """Run a backup or restore against the catalog that `config` describes."""
+    import asyncio
+
+    from nearcube.cluster.credentials import find_credentials
+    from nearcube.cluster.daemon_settings import create_catalog_settings
+
+    configuration = read_configuration(config)
+    return asyncio.run(
+        transfer(create_catalog_settings(configuration, find_credentials(configuration)), file)
+    )
+
+
 @app.command("backup")
 def back_up_catalog(
     file: Annotated[Path, typer.Argument(dir_okay=False)],
@@ -61,7 +77,7 @@ def back_up_catalog(
     """Write a consistent copy of the catalog to FILE. The cluster keeps running."""
     from nearcube.cluster import backup
 
-    record_count = backup.back_up_cluster(read_configuration(config), file)
+    record_count = _run_transfer(backup.back_up_catalog, config, file)
     print_result({"records": record_count}, as_json, f"Wrote {record_count} records to {file}.")
 
 
@@ -74,7 +90,7 @@ def restore_catalog(
     """Load FILE into a new catalog that was started with --catalog-only."""
     from nearcube.cluster import backup
 
-    record_count = backup.restore_cluster(read_configuration(config), file)
+    record_count = _run_transfer(backup.restore_catalog, config, file)
     print_result({"records": record_count}, as_json, f"Restored {record_count} records.")
 
 

@@ -90,7 +90,8 @@ def _ensure_running(daemon: Daemon, settings: ServiceSettings, log_path: Path) -
     if daemon.process:
         last_line = log_path.read_text(errors="replace").rstrip().rpartition("\n")[2]
         raise NearcubeError(
-            f"{daemon.machine_name} exited with status {daemon.process.returncode}. {log_path} ends: {last_line}"
+            f"{daemon.machine_name} exited with status {daemon.process.returncode}."
+            f" {log_path} ends: {last_line}"
         )
     with log_path.open("ab") as log_file:
         daemon.start(settings, log_file)

@@ -47,7 +47,7 @@ class MemberClient:
             raise UnavailableError("No catalog member answers; start the surviving machines first")
         if set(absent_names) != unreachable_names:
             raise InvalidRequestError(
-                f"--without must name exactly the unreachable members: {', '.join(sorted(unreachable_names)) or 'none'}"
+                f"--without must name exactly the unreachable members, which are {sorted(unreachable_names)}"
             )
         for name in states.keys() - unreachable_names:
             self._call_member(name, protocol.RECOVER_PATH, absent_names)

@@ -42,7 +42,7 @@ class Daemon:
         """Return whether the daemon was last started with `settings`."""
         return self._settings_path.read_bytes() == msgspec.json.encode(settings)
 
-    def start(self, settings: ServiceSettings, log_file: IO[bytes] | None = None) -> None:
+    def start(self, settings: ServiceSettings, log_file: IO[bytes] | None = None) -> subprocess.Popen[bytes]:
         """Kill what remains of the previous run and start the daemon.
 
         With `log_file` it is detached. Without, it shares this process's output and dies with this process.
@@ -60,6 +60,7 @@ class Daemon:
             start_new_session=True,
         )
         self._pid_path.write_text(str(self.process.pid))
+        return self.process
 
     def _create_environment(self) -> dict[str, str]:
         environment = {**os.environ, _OWNER_VARIABLE: str(self._settings_path)}

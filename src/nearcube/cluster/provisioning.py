@@ -33,7 +33,7 @@ def initialize_cluster(
     path = directory / CONFIGURATION_FILE_NAME
     if not path.exists() and not hosts:
         raise InvalidRequestError(f"{path} does not exist; name at least one host")
-    document = read_document(path) if path.exists() else {"version": CONFIGURATION_VERSION}
+    document: dict[str, Any] = read_document(path) if path.exists() else {"version": CONFIGURATION_VERSION}
     if defaults:
         document.setdefault("defaults", {}).update(defaults)
     machines = document.setdefault("machines", {})

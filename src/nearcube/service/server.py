@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import logging
 import resource
-import signal
 import sys
 from collections.abc import Awaitable, Callable, Collection, Coroutine
 from pathlib import Path
@@ -19,7 +18,7 @@ from nearcube.service.files import lock_directory
 from nearcube.service.logs import configure_logging
 from nearcube.service.metrics import get_metrics, record_request_metrics
 from nearcube.service.peers import MESSAGE_CONTENT_TYPE
-from nearcube.service.supervision import monitor_supervisor
+from nearcube.service.supervision import monitor_supervisor, run_until_signal
 from nearcube.service.tls import create_server_context
 from nearcube.spec.encoding import decode, encode
 from nearcube.spec.records import TokenRecord
@@ -147,18 +146,6 @@ async def start_server(application: web.Application, settings: ServiceSettings) 
     context = create_server_context(settings.tls) if settings.tls else None
     await web.TCPSite(runner, settings.bind_host, settings.port, ssl_context=context, backlog=1024).start()
     return runner
-
-
-async def run_until_signal(main: Coroutine[Any, Any, None]) -> None:
-    """Run `main`, and cancel it on SIGTERM or SIGINT."""
-    task = asyncio.create_task(main)
-    for signal_number in (signal.SIGTERM, signal.SIGINT):
-        # A repeated signal must not interrupt the cleanup that the first one started.
-        asyncio.get_running_loop().add_signal_handler(
-            signal_number, lambda: task.cancelling() or task.cancel()
-        )
-    with contextlib.suppress(asyncio.CancelledError):
-        await task
 
 
 def _raise_open_file_limit() -> None:
