@@ -12,7 +12,7 @@ from prometheus_client import Gauge
 
 from nearcube.catalog.connect import open_catalog
 from nearcube.catalog.tokens import TokenTable
-from nearcube.controller import planner
+from nearcube.controller import planner, status_page
 from nearcube.controller.api import administration, queries, sources, submission
 from nearcube.controller.api.routing import LeaderRouter
 from nearcube.controller.election import LeadershipLostError, acquire_leadership, send_heartbeats
@@ -48,7 +48,8 @@ async def run_controller(settings: ControllerSettings) -> None:
     catalog = await open_catalog(settings.catalog)
     tokens, peers = TokenTable(catalog, settings.cluster_token), PeerSession(settings)
     router = LeaderRouter(settings.name, peers)
-    application = create_application(tokens.authenticate)
+    application = create_application(tokens.authenticate, public_routes=status_page.PUBLIC_ROUTES)
+    status_page.add_routes(application)
     for method, path, handler in (
         *submission.ROUTES,
         *queries.ROUTES,

@@ -131,7 +131,12 @@ class JobLifecycle:
     async def _plan_job(self, job: JobRecord) -> Plan | _Abort:
         job_id = job.status.job_id
         request_json = await self._state.nodes.read_metadata(job.request)
-        planning = asyncio.create_task(self._planning.create_plan(job.status.user, request_json, job.bundle))
+
+        async def create_plan() -> bytes:
+            summary = await self._planning.validate_request(request_json, job.bundle)
+            return await self._planning.create_plan(job.status.user, summary)
+
+        planning = asyncio.create_task(create_plan())
         cancellation = asyncio.create_task(self._cancellations[job_id].wait())
         try:
             await asyncio.wait([planning, cancellation], return_when=asyncio.FIRST_COMPLETED)

@@ -4,7 +4,6 @@ import asyncio
 import json
 import sqlite3
 from collections.abc import Iterable, Iterator, Sequence
-from pathlib import Path
 from typing import NamedTuple
 
 from nearcube.catalog import keys
@@ -13,12 +12,7 @@ from nearcube.controller.lineage import get_cell_key
 from nearcube.spec.encoding import decode
 from nearcube.spec.records import ObjectRecord
 
-# The file is rebuilt from the catalog at every start, so it needs neither durability nor a version.
 _SCHEMA = """
-PRAGMA journal_mode = OFF;
-PRAGMA synchronous = OFF;
-PRAGMA locking_mode = EXCLUSIVE;
-PRAGMA cache_size = -262144;
 CREATE TABLE objects (id TEXT NOT NULL, record BLOB, revision INTEGER, nodes TEXT, cell_key TEXT);
 """
 _INDEXES = """
@@ -49,9 +43,8 @@ def group_ids_by_node(items: Iterable[IndexedObject]) -> dict[str, list[str]]:
 class ObjectIndex:
     """Object records by id, by replica set and by cell."""
 
-    def __init__(self, path: Path) -> None:
-        path.unlink(missing_ok=True)
-        self._connection = sqlite3.connect(path, check_same_thread=False)
+    def __init__(self, connection: sqlite3.Connection) -> None:
+        self._connection = connection
         self._connection.executescript(_SCHEMA)
         self.replica_sets: set[tuple[str, ...]] = set()  # A superset of the records' `nodes` values.
 

@@ -14,9 +14,10 @@ from nearcube.errors import InvalidRequestError, NearcubeError
 from nearcube.sources.discovery import find_scenes
 from nearcube.sources.errors import ArchiveUnavailableError
 from nearcube.sources.recipes import resolve_recipe
+from nearcube.sources.slices import AREA_MARGIN
 from nearcube.spec.cells import Cell, CellGroup
 from nearcube.spec.encoding import decode, digest_bytes, digest_value, encode, encode_canonical
-from nearcube.spec.grid import compute_footprints, count_cells, select_groups
+from nearcube.spec.grid import compute_footprints, select_groups
 from nearcube.spec.recipe import Recipe
 from nearcube.spec.records import ImportRecord
 from nearcube.spec.region import digest_region
@@ -51,17 +52,19 @@ class PlanningError(NearcubeError):
 class RequestSummary(NamedTuple):
     """What the controller needs to know about a valid request before planning it."""
 
+    request_json: bytes  # Canonical.
+    source: Source
     recipe: Recipe
     model: ModelSpec | None
     pinned_plan: str | None
+    cell_count: int
+    search_bounds: tuple[float, ...]
 
 
 @dataclass(frozen=True)
 class PlanningInput:
     """A request and the catalog state that planning reads."""
 
-    request_json: bytes
-    source: Source
     summary: RequestSummary
     library_versions: dict[str, str]
     imports: list[bytes]  # Encoded ImportRecords.
@@ -77,22 +80,6 @@ class _FoundScene(NamedTuple):
     planned: PlanScene
 
 
-def validate_request(
-    request_json: bytes, sources: dict[str, Source], bundle_id: str | None
-) -> tuple[bytes, int]:
-    """Return the canonical JSON of a request and its number of cells, or raise `InvalidRequestError`."""
-    request = parse_request(request_json)
-    _resolve_request(request, sources, bundle_id)
-    return encode_request(request), count_cells(request)
-
-
-def summarize_request(
-    request_json: bytes, sources: dict[str, Source], bundle_id: str | None
-) -> tuple[Source, RequestSummary]:
-    """Resolve a request against its source."""
-    return _resolve_request(parse_request(request_json), sources, bundle_id)
-
-
 def pin_request(request_json: bytes, plan_data: bytes) -> bytes:
     """Return a request with a `pin` section that names the scene versions of its plan."""
     scenes = (unpack_scene(item.packed) for item in decode(plan_data, Plan).scenes)
@@ -101,16 +88,23 @@ def pin_request(request_json: bytes, plan_data: bytes) -> bytes:
     return encode_canonical(decode_json(request_json) | {"pin": pin})
 
 
-def _resolve_request(
-    request: Request, sources: dict[str, Source], bundle_id: str | None
-) -> tuple[Source, RequestSummary]:
+def summarize_request(
+    request_json: bytes, sources: dict[str, Source], bundle_id: str | None
+) -> RequestSummary:
+    """Resolve a request against its source, or raise `InvalidRequestError`."""
+    request = parse_request(request_json)
     if request.source not in sources:
         names = ", ".join(sorted(sources)) or "none; an administrator adds one with `nearcube source add`"
         raise InvalidRequestError(f"Source {request.source!r} is not registered. Sources: {names}")
     source = sources[request.source]
     pinned_plan = request.pin.plan if request.pin else None
     model = create_model_spec(request, bundle_id)
-    return source, RequestSummary(resolve_recipe(source, request), model, pinned_plan)
+    recipe = resolve_recipe(source, request)
+    cells = [cell for group in select_groups(request) for cell in group.cells]
+    bounds = shapely.total_bounds(compute_footprints(cells)) + AREA_MARGIN * np.array([-1, -1, 1, 1])
+    return RequestSummary(
+        encode_request(request), source, recipe, model, pinned_plan, len(cells), tuple(bounds.tolist())
+    )
 
 
 def list_cells(request_json: bytes) -> list[Cell]:
@@ -120,7 +114,7 @@ def list_cells(request_json: bytes) -> list[Cell]:
 
 def create_plan(inputs: PlanningInput) -> bytes:
     """Search the source, join cells to scenes, compute the stamps and return the encoded `Plan`."""
-    request = parse_request(inputs.request_json)
+    request = parse_request(inputs.summary.request_json)
     groups = select_groups(request)
     footprints = compute_footprints([cell for group in groups for cell in group.cells])
     try:
@@ -166,7 +160,7 @@ def _find_request_scenes(
             stored = ((unpack_scene(item.packed), shapely.from_wkb(item.footprint)) for item in plan.scenes)
             return _select_pinned_scenes(stored, versions)
     scenes = find_scenes(
-        inputs.source,
+        inputs.summary.source,
         inputs.summary.recipe,
         shapely.geometrycollections(footprints),
         (decode(record, ImportRecord) for record in inputs.imports),

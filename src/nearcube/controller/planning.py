@@ -1,7 +1,6 @@
 """Collects the inputs of a plan and runs the planner."""
 
 import asyncio
-import datetime
 import random
 from collections import defaultdict
 
@@ -11,7 +10,6 @@ from nearcube.controller.leader_state import LeaderState
 from nearcube.errors import InvalidRequestError, UnavailableError
 from nearcube.spec.encoding import decode, digest_value
 from nearcube.spec.node_calls import ModelCheck
-from nearcube.spec.recipe import Recipe
 from nearcube.spec.stamps import ModelSpec
 
 _PLANS_PER_SOURCE = 16
@@ -35,19 +33,15 @@ class Planning:
         # By the digest of a model that declares no library: the node and boot id that loaded it.
         self._model_checks: dict[str, tuple[str, str]] = {}
 
-    async def validate_request(self, request_json: bytes, bundle_id: str | None) -> tuple[bytes, int]:
-        """Return the canonical JSON of a request and its number of cells, or raise `InvalidRequestError`."""
+    async def validate_request(self, request_json: bytes, bundle_id: str | None) -> planner.RequestSummary:
+        """Resolve a request against its source, or raise `InvalidRequestError`."""
         sources = dict(self._state.view.sources)
         async with self._validations:
-            return await self._state.planners.run(planner.validate_request, request_json, sources, bundle_id)
+            return await self._state.planners.run(planner.summarize_request, request_json, sources, bundle_id)
 
-    async def create_plan(self, user: str, request_json: bytes, bundle_id: str | None) -> bytes:
+    async def create_plan(self, user: str, summary: planner.RequestSummary) -> bytes:
         """Check the model, then return the encoded plan of a request."""
-        state = self._state
-        async with self._validations:
-            source, summary = await state.planners.run(
-                planner.summarize_request, request_json, dict(state.view.sources), bundle_id
-            )
+        state, source = self._state, summary.source
         library_versions = await self._check_model(summary.model) if summary.model else {}
         async with self._user_slots[source.name, user], self._source_slots[source.name]:
             pinned_plan = None
@@ -55,11 +49,11 @@ class Planning:
                 job.plan == summary.pinned_plan for job in state.view.jobs.values()
             ):
                 pinned_plan = await state.nodes.read_metadata(summary.pinned_plan)
-            imports = await self._read_imports(source.name, summary.recipe)
-            generations = await self._read_generations(source.name)
-            inputs = planner.PlanningInput(
-                request_json, source, summary, library_versions, imports, generations, pinned_plan
+            imports = state.view.imports.find_records(
+                source.name, summary.recipe.start, summary.recipe.end, summary.search_bounds
             )
+            generations = await self._read_generations(source.name)
+            inputs = planner.PlanningInput(summary, library_versions, imports, generations, pinned_plan)
             return await state.planners.run(planner.create_plan, inputs)
 
     async def _read_generations(self, source_name: str) -> dict[str, int]:
@@ -70,14 +64,6 @@ class Planning:
             async for page in self._state.view.catalog.scan_prefix(prefix)
             for entry in page
         }
-
-    async def _read_imports(self, source_name: str, recipe: Recipe) -> list[bytes]:
-        # A solar day is at most one day from the UTC date, and the range excludes its end.
-        prefix, day = f"{keys.IMPORTS}{source_name}/", datetime.timedelta(days=1)
-        pages = self._state.view.catalog.scan_range(
-            f"{prefix}{recipe.start - day}", f"{prefix}{recipe.end + 2 * day}"
-        )
-        return [entry.value async for page in pages for entry in page]
 
     async def _check_model(self, model: ModelSpec) -> dict[str, str]:
         membership, nodes = self._state.membership, self._state.nodes

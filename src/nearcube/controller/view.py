@@ -1,12 +1,14 @@
 """The controller's copy of the catalog, fed by one watch."""
 
 import asyncio
+import sqlite3
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Generic, TypeVar
 
 from nearcube.catalog import keys
 from nearcube.catalog.interface import Catalog, CompactedError, Entry
+from nearcube.controller.import_index import ImportIndex
 from nearcube.controller.object_index import ObjectIndex
 from nearcube.errors import UnavailableError
 from nearcube.spec.encoding import decode
@@ -16,6 +18,13 @@ from nearcube.spec.source import Source
 T = TypeVar("T")
 
 _CATCH_UP_TIMEOUT = 10.0
+# The file is rebuilt from the catalog at every start, so it needs neither durability nor a version.
+_PRAGMAS = """
+PRAGMA journal_mode = OFF;
+PRAGMA synchronous = OFF;
+PRAGMA locking_mode = EXCLUSIVE;
+PRAGMA cache_size = -262144;
+"""
 
 
 class Table(dict[str, T], Generic[T]):
@@ -42,13 +51,18 @@ class Table(dict[str, T], Generic[T]):
 
 
 class CatalogView:
-    """The catalog at `revision`, except imports, pins, generations, failures and tokens."""
+    """The catalog at `revision`, except pins, generations, failures and tokens."""
 
     def __init__(self, catalog: Catalog, data_dir: Path) -> None:
         self.catalog = catalog
         self.revision = 0
         self.listeners: list[Callable[[list[Entry]], None]] = []
-        self.objects = ObjectIndex(data_dir / "view.sqlite")
+        path = data_dir / "view.sqlite"
+        path.unlink(missing_ok=True)
+        connection = sqlite3.connect(path, check_same_thread=False)
+        connection.executescript(_PRAGMAS)
+        self.objects = ObjectIndex(connection)
+        self.imports = ImportIndex(connection)
         self.leader = Table(keys.LEADER, ControllerRecord)  # Its only name is "".
         self.controllers = Table(keys.CONTROLLERS, ControllerRecord)
         self.nodes = Table(keys.NODES, NodeRecord)
@@ -59,7 +73,10 @@ class CatalogView:
         self.jobs = Table(keys.JOBS, JobRecord)
         self.units = Table(keys.UNITS, bytes)
         self.reports = Table(keys.REPORTS, bytes)
-        self._tables: dict[str, Table[Any] | ObjectIndex] = {keys.OBJECTS: self.objects}
+        self._tables: dict[str, Table[Any] | ObjectIndex | ImportIndex] = {
+            keys.OBJECTS: self.objects,
+            keys.IMPORTS: self.imports,
+        }
         self._tables |= {table.prefix: table for table in vars(self).values() if isinstance(table, Table)}
         self._advanced = asyncio.Event()
 

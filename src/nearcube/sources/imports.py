@@ -29,12 +29,14 @@ def create_import_record(document: dict[str, Any]) -> ImportRecord:
     data = encode_canonical(document)
     try:
         item = msgspec.json.decode(data, type=Item)
-        time = compute_acquisition_time(item, create_footprint(item))
+        footprint = create_footprint(item)
+        time = compute_acquisition_time(item, footprint)
         object_ids = {item.decode_asset(key).href.split("/")[2] for key in item.assets}
     except ITEM_ERRORS as error:
         raise InvalidRequestError(f"the item {document.get('id')!r} is invalid: {error}") from None
     date = datetime.datetime.fromtimestamp(time, datetime.UTC).date().isoformat()
-    return ImportRecord(str(item.id), date, zstandard.compress(data), tuple(sorted(object_ids)))
+    compressed = zstandard.compress(data)
+    return ImportRecord(str(item.id), date, compressed, tuple(sorted(object_ids)), footprint.bounds)
 
 
 def decode_imported_item(record: ImportRecord) -> Item:

@@ -74,6 +74,7 @@ class ImportRecord(Record, frozen=True):
     date: str  # UTC date of acquisition, ISO 8601.
     item: bytes  # Zstandard-compressed JSON.
     object_ids: tuple[str, ...]
+    bounds: tuple[float, float, float, float] = (-180.0, -90.0, 180.0, 90.0)  # Of the footprint.
 
 
 class JobRecord(Record, frozen=True):

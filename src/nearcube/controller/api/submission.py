@@ -77,7 +77,8 @@ async def _submit_job(request: web.Request, leader: Leader) -> web.Response:
     if kind not in ("build", "prefetch"):
         raise InvalidRequestError(f"kind must be 'build' or 'prefetch', not {kind!r}")
     request_json, bundles = await _read_submission(request)
-    request_json, cell_count = await leader.planning.validate_request(request_json, next(iter(bundles), None))
+    summary = await leader.planning.validate_request(request_json, next(iter(bundles), None))
+    request_json, cell_count = summary.request_json, summary.cell_count
     inputs: dict[str, bytes | None] = {digest_bytes(request_json): request_json, **bundles}
     return await _accept_job(request, leader, "build" if kind == "build" else "prefetch", cell_count, inputs)
 
@@ -85,12 +86,11 @@ async def _submit_job(request: web.Request, leader: Leader) -> web.Response:
 async def _plan_request(request: web.Request, leader: Leader) -> web.Response:
     state, user = leader.state, get_caller(request).user
     request_json, bundles = await _read_submission(request)
-    bundle_id = next(iter(bundles), None)
-    await leader.planning.validate_request(request_json, bundle_id)
+    summary = await leader.planning.validate_request(request_json, next(iter(bundles), None))
     async with state.roots.hold_objects(bundles):
         for object_id, bundle in bundles.items():
             await state.nodes.put_metadata(object_id, bundle)
-        plan = decode(await leader.planning.create_plan(user, request_json, bundle_id), Plan)
+        plan = decode(await leader.planning.create_plan(user, summary), Plan)
     job = JobRecord(JobStatus("dry-run", "planning", "build", user, 0.0), request="")
     return create_json_response(await summarize_plan(state, await asyncio.to_thread(JobRun, job, plan)))
 
