@@ -95,7 +95,7 @@ class BlobUploads:
         hasher = blake3.blake3()
         with (
             store.disk.reserve(0) as reservation,
-            store.create_staging_path() as path,
+            store.create_staging_paths(1) as [path],
             ObjectWriter(path) as writer,
         ):
             await DISK_THREADS.run(reservation.resize, size)

@@ -27,8 +27,9 @@ async def store_copies(context: StorageContext, locations: Sequence[ObjectLocati
 
 def download_object(context: StorageContext, location: ObjectLocation, path: str) -> None:
     """Write the object file at `location` to `path`. Blocks."""
-    for streamed in context.remote.stream_objects([location]):
-        _write_object(streamed, path)
+    with context.store.disk.reserve(location.size):
+        for streamed in context.remote.stream_objects([location]):
+            _write_object(streamed, path)
 
 
 def _store_copies(context: StorageContext, locations: Sequence[ObjectLocation]) -> list[Copy]:
@@ -45,7 +46,7 @@ def _store_copies(context: StorageContext, locations: Sequence[ObjectLocation]) 
     try:
         for streamed in context.remote.stream_objects(missing):
             copy = Copy(streamed.location.id, streamed.location.attempt)
-            with store.disk.reserve(streamed.location.size), store.create_staging_path() as path:
+            with store.disk.reserve(streamed.location.size), store.create_staging_paths(1) as [path]:
                 try:
                     _write_object(streamed, path)
                 except UnavailableError as error:

@@ -48,12 +48,15 @@ class IntegrityChecker:
         await self._drop_copies(damaged)
         return ObjectCheckResult(checked_count, [copy.id for copy in damaged])
 
-    async def check_copy(self, copy: Copy) -> None:
-        """Read `copy`, which may be uncommitted, and drop it if it is bad."""
+    async def check_copy(self, copy: Copy) -> bool:
+        """Read `copy`, which may be uncommitted, and return whether it is intact. If not, drop it."""
         if await DISK_THREADS.run(self._store.get_size, copy) is None:
             await self.check_objects(ObjectCheck([copy.id], read_data=False))
         elif await DISK_THREADS.run(self._store.verify_copy, copy) is None:
             await self._drop_copies([copy])
+        else:
+            return True
+        return False
 
     def report_suspect(self, copy: Copy) -> None:
         """Have `copy`, which a read could not deliver, checked in the background. Thread-safe."""

@@ -109,7 +109,7 @@ async def update_nodes(
                 if (nodes := compute_nodes(object_id, record)) is not None
             }
             conditions = fences | {key: entries[key].revision for key in writes}
-            if not writes or await retry_unavailable(catalog.commit, conditions, writes):
+            if not writes or await retry_unavailable(catalog.commit, conditions, writes) is not None:
                 written_ids += [key.removeprefix(keys.OBJECTS) for key in writes]
                 break
     return written_ids

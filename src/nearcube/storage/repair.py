@@ -78,7 +78,7 @@ def find_intact_copy(store: ObjectStore, object_id: str) -> ObjectRecord | None:
 async def adopt_objects(
     context: StorageContext, committer: Committer, object_ids: list[str] | None
 ) -> list[str]:
-    """Commit the intact local copies of `object_ids` (None means all) that have no record; return their ids."""
+    """Commit the intact copies of `object_ids` (None means all) that have no record; return their ids."""
     selected_ids = None if object_ids is None else set(object_ids)
     adopted_ids = []
     for prefix in records.ID_PREFIXES:

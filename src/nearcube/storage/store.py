@@ -18,6 +18,7 @@ from nearcube.spec.records import ObjectRecord
 from nearcube.storage.disk import DiskBudget
 from nearcube.storage.marker import CorruptObjectError
 from nearcube.storage.object_file import ObjectReader, create_record
+from nearcube.storage.threads import DISK_THREADS
 
 _PREFIX_LENGTH = 3  # 4,096 directories: with 2 million objects, a lookup by id lists 500 names.
 _FILE_NAME = re.compile(r"([0-9a-f]{64})\.([0-9a-z]{1,32})")
@@ -59,17 +60,14 @@ class ObjectStore:
         return f"{self._directory}/{name[:_PREFIX_LENGTH]}/{name}"
 
     @contextmanager
-    def create_staging_path(self) -> Iterator[str]:
-        """Yield an unused path in the staging directory, and delete what it names afterwards."""
-        path = f"{self._staging_directory}/{secrets.token_hex(8)}"
+    def create_staging_paths(self, count: int) -> Iterator[list[str]]:
+        """Yield unused paths in the staging directory, and afterwards delete them in the background."""
+        prefix = f"{self._staging_directory}/{secrets.token_hex(8)}"
+        paths = [f"{prefix}-{index}" for index in range(count)]
         try:
-            yield path
+            yield paths
         finally:
-            if os.path.isdir(path):
-                shutil.rmtree(path, ignore_errors=True)
-            else:
-                with suppress(FileNotFoundError):
-                    os.unlink(path)
+            DISK_THREADS.start(_remove_paths, paths)
 
     @contextmanager
     def pin_object(self, object_id: str) -> Iterator[None]:
@@ -161,7 +159,7 @@ class ObjectStore:
             self._condemned = set(copies)
 
     def delete_condemned(self, copy: Copy) -> int:
-        """Delete `copy` unless it is pinned or was confirmed since it was condemned; return the bytes freed."""
+        """Delete `copy` if it is still condemned and is not pinned; return the bytes freed."""
         with self._lock:
             return self._unlink(copy) if copy in self._condemned and copy.id not in self._pin_counts else 0
 
@@ -177,6 +175,14 @@ class ObjectStore:
         os.unlink(self.get_path(copy))
         self.disk.object_bytes -= size
         return size
+
+
+def _remove_paths(paths: list[str]) -> None:
+    for path in filter(os.path.lexists, paths):
+        if os.path.isdir(path):
+            shutil.rmtree(path, ignore_errors=True)
+        else:
+            os.unlink(path)
 
 
 def is_copy_damaged(error: BaseException) -> bool:

@@ -16,6 +16,10 @@ class ThreadPool:
     def __init__(self, name: str, thread_count: int) -> None:
         self._executor = ThreadPoolExecutor(thread_count, name)
 
+    def start(self, function: Callable[[*Arguments], object], *arguments: *Arguments) -> None:
+        """Call `function(*arguments)` without waiting for it."""
+        self._executor.submit(function, *arguments)
+
     async def run(self, function: Callable[[*Arguments], Result], *arguments: *Arguments) -> Result:
         """Return `function(*arguments)`."""
         return await asyncio.get_running_loop().run_in_executor(self._executor, function, *arguments)

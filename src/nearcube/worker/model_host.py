@@ -1,0 +1,100 @@
+"""What the daemon provides for model runs: extracted bundles, the runners' fork server and memory."""
+
+import asyncio
+import shutil
+from collections import Counter
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, closing
+from pathlib import Path
+
+from aiohttp import web
+
+from nearcube.errors import InvalidRequestError, UnavailableError
+from nearcube.models.bundle import extract_bundle
+from nearcube.models.fork_server import ForkServer
+from nearcube.models.runner import ModelFailure, ModelRunner
+from nearcube.service.server import create_message_response, read_message
+from nearcube.spec.node_calls import ModelCheck
+from nearcube.spec.results import ObjectLocation
+from nearcube.storage.context import StorageContext
+from nearcube.storage.marker import BLOB_FILE
+from nearcube.storage.threads import DOWNLOAD_THREADS, ThreadPool
+from nearcube.worker.admission import FairSemaphore
+
+_WORKER_MEMORY_BYTES = 256 << 20  # Taken from the node's budget for each worker, up to half of it.
+_IDLE_BUNDLE_COUNT = 8
+_CHECK_THREADS = ThreadPool("model-check", 8)  # A check needs no worker, so it never waits for cells.
+
+
+class ModelHost:
+    """Prepares model runs for the workers, and checks models for the leader."""
+
+    def __init__(self, context: StorageContext) -> None:
+        settings = context.settings
+        worker_bytes = min(settings.worker_count * _WORKER_MEMORY_BYTES, settings.memory_bytes // 2)
+        self.memory = FairSemaphore(settings.memory_bytes - worker_bytes)
+        self._context = context
+        directory = Path(settings.data_dir, "models")
+        shutil.rmtree(directory, ignore_errors=True)  # Never synced, so not trusted after a restart.
+        self._bundle_directory = directory / "bundles"
+        self._bundle_directory.mkdir(parents=True, exist_ok=True)
+        self._fork_server = ForkServer(directory / "runners")
+        self._extractions: dict[str, asyncio.Task[Path]] = {}  # Least recently used first.
+        self._use_counts: Counter[str] = Counter()
+
+    def start_fork_server(self) -> str:
+        """Start the runners' fork server unless it is running, and return the path of its socket."""
+        self._fork_server.start()
+        return str(self._fork_server.socket_path)
+
+    def close(self) -> None:
+        """Stop the fork server and its runners."""
+        self._fork_server.close()
+
+    @asynccontextmanager
+    async def open_bundle(self, location: ObjectLocation) -> AsyncIterator[Path]:
+        """Yield the directory of the bundle at `location`, which is downloaded and extracted once."""
+        extraction = self._extractions.pop(location.id, None)
+        if extraction is None or (extraction.done() and extraction.exception()):
+            extraction = asyncio.create_task(DOWNLOAD_THREADS.run(self._extract_bundle, location))
+        self._extractions[location.id] = extraction
+        self._use_counts += Counter([location.id])
+        try:
+            yield await asyncio.shield(extraction)
+        finally:
+            self._use_counts -= Counter([location.id])
+            self._remove_idle_bundles()
+
+    async def check_model(self, request: web.Request) -> web.Response:
+        """Load the model of a `ModelCheck` and reply with its library versions."""
+        check = await read_message(request, ModelCheck)
+
+        def load_model(socket_path: str, bundle_directory: Path) -> dict[str, str]:
+            with closing(ModelRunner(Path(socket_path))) as runner:
+                return runner.check(check.model, bundle_directory)
+
+        try:
+            async with self.open_bundle(check.bundle) as directory:
+                versions = await _CHECK_THREADS.run(load_model, self.start_fork_server(), directory)
+        except ModelFailure as failure:
+            error_type = UnavailableError if failure.reason == "worker_crashed" else InvalidRequestError
+            raise error_type(failure.message) from failure
+        return create_message_response(versions)
+
+    def _extract_bundle(self, location: ObjectLocation) -> Path:
+        directory = self._bundle_directory / location.id
+        with self._context.store.disk.reserve(location.size):
+            extract_bundle(self._context.remote.read_file(location, BLOB_FILE), directory)
+        return directory
+
+    def _remove_idle_bundles(self) -> None:
+        idle_ids = [
+            bundle_id
+            for bundle_id, extraction in self._extractions.items()
+            if extraction.done() and bundle_id not in self._use_counts
+        ]
+        for bundle_id in idle_ids[:-_IDLE_BUNDLE_COUNT]:
+            extraction = self._extractions.pop(bundle_id)
+            if not extraction.exception():
+                with self._context.store.create_staging_paths(1) as [path]:
+                    extraction.result().rename(path)
