@@ -38,7 +38,7 @@ def compress_blocks(pixels: NDArray[Any], block_size: int) -> list[bytes]:
         differences = np.zeros((block_size, block_size), pixels.dtype)
         differences[:height, 0] = window[:, 0]
         np.subtract(window[:, 1:], window[:, :-1], out=differences[:height, 1:width])
-        data = imagecodecs.deflate_encode(differences, level=1)
+        data = imagecodecs.deflate_encode(differences.tobytes(), level=1)
         blocks.append(b"".join((struct.pack("<I", len(data)), data, data[-4:])))
     return blocks
 

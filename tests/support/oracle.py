@@ -1,0 +1,256 @@
+"""An independent reference for Sentinel-2 cubes, in plain rasterio and NumPy.
+
+It follows docs/cubes.md and shares no code with the product. It projects every pixel centre with pyproj and
+computes in float64, so it is slow.
+"""
+
+import datetime
+import warnings
+from collections import defaultdict
+from dataclasses import dataclass, field
+from functools import lru_cache
+
+import numpy as np
+import pyproj
+import rasterio
+import shapely
+
+NODATA = -32768
+SCALE = 1e-4
+DEFAULT_KEEP = (4, 5, 6, 7)
+# Inputs are in stored units.
+INDICES = {
+    "NDVI": (("B08", "B04"), lambda nir, red: 10000 * (nir - red) / (nir + red)),
+    "NDRE": (("B08", "B05"), lambda nir, edge: 10000 * (nir - edge) / (nir + edge)),
+    "EVI": (
+        ("B08", "B04", "B02"),
+        lambda nir, red, blue: 25000 * (nir - red) / (nir + 6 * red - 7.5 * blue + 10000),
+    ),
+}
+
+
+@dataclass
+class ExpectedCube:
+    """Arrays are (time, y, x) in stored units, with NaN for nodata."""
+
+    dates: list
+    bands: dict
+    clear_count: np.ndarray | None
+    used_assets: set  # (item id, asset key) of each band file that contributed a pixel.
+    filled: dict = field(default_factory=dict)
+
+
+@lru_cache
+def get_transformer(source_epsg, target_epsg):
+    return pyproj.Transformer.from_crs(source_epsg, target_epsg, always_xy=True)
+
+
+@lru_cache(maxsize=4)
+def project_pixel_centres(geobox, epsg):
+    x, y = np.meshgrid(
+        geobox.left + (np.arange(geobox.width) + 0.5) * geobox.resolution,
+        geobox.top - (np.arange(geobox.height) + 0.5) * geobox.resolution,
+    )
+    return (x, y) if epsg == geobox.epsg else get_transformer(geobox.epsg, epsg).transform(x, y)
+
+
+class SourceWindow:
+    """The pixels of a file under a cell and `margin` metres around it, with zeros outside the file."""
+
+    def __init__(self, item, asset, geobox, margin=0):
+        x, y = project_pixel_centres(geobox, item["properties"]["proj:epsg"])
+        with rasterio.open(item["assets"][asset]["href"]) as dataset:
+            transform = dataset.transform
+            columns, rows = (x - transform.c) / transform.a, (y - transform.f) / transform.e
+            padding = int(margin / transform.a) + 2
+            left, right = int(columns.min()) - padding, int(columns.max()) + padding + 1
+            top, bottom = int(rows.min()) - padding, int(rows.max()) + padding + 1
+            self.pixels = np.zeros((bottom - top, right - left), dataset.dtypes[0])
+            row_range, column_range = (
+                np.clip([top, bottom], 0, dataset.height),
+                np.clip([left, right], 0, dataset.width),
+            )
+            if np.ptp(row_range) and np.ptp(column_range):
+                target = slice(*(row_range - top)), slice(*(column_range - left))
+                self.pixels[target] = dataset.read(1, window=(tuple(row_range), tuple(column_range)))
+        self.resolution = transform.a
+        self.rows, self.columns = rows - top, columns - left
+
+    def sample_nearest(self, pixels):
+        return pixels[self.rows.astype(int), self.columns.astype(int)]
+
+    def sample_bilinear(self, pixels):
+        """Interpolate between the neighbours that have data, where the nearest one has."""
+        rows, columns = self.rows - 0.5, self.columns - 0.5
+        total = weight_total = 0
+        for row in (rows.astype(int), rows.astype(int) + 1):
+            for column in (columns.astype(int), columns.astype(int) + 1):
+                weight = (1 - abs(rows - row)) * (1 - abs(columns - column)) * ~np.isnan(pixels[row, column])
+                total, weight_total = (
+                    total + weight * np.nan_to_num(pixels[row, column]),
+                    weight_total + weight,
+                )
+        return np.where(np.isnan(self.sample_nearest(pixels)), np.nan, total / weight_total)
+
+
+def round_to_stored(values):
+    return np.where(np.isfinite(values), np.clip(np.rint(values), -32767, 32767), np.nan).astype(np.float32)
+
+
+def read_mask(item, geobox, options):
+    """Return where the scene has data and where it is clear."""
+    distance = options.get("buffer", 0)
+    window = SourceWindow(item, "scl", geobox, distance)
+    has_data = window.pixels != 0
+    is_clear = has_data & np.isin(window.pixels, options.get("keep", DEFAULT_KEEP))
+    is_rejected = has_data & ~is_clear
+    radius = int(distance / window.resolution)
+    for row_shift in range(-radius, radius + 1):
+        for column_shift in range(-radius, radius + 1):
+            if np.hypot(row_shift, column_shift) * window.resolution <= distance:
+                is_clear &= ~np.roll(is_rejected, (row_shift, column_shift), (0, 1))
+    return window.sample_nearest(has_data), window.sample_nearest(is_clear)
+
+
+def find_asset(item, band):
+    return next(
+        key for key, asset in item["assets"].items() if asset.get("eo:bands", [{}])[0].get("name") == band
+    )
+
+
+def read_band(item, asset, geobox, resampling):
+    window = SourceWindow(item, asset, geobox)
+    conversion = item["assets"][asset]["raster:bands"][0]
+    values = np.rint((window.pixels * conversion["scale"] + conversion["offset"]) / SCALE)
+    values[window.pixels == 0] = np.nan
+    return window.sample_nearest(values) if resampling == "nearest" else window.sample_bilinear(values)
+
+
+def select_latest_processings(items):
+    latest = {}
+    order = ("s2:processing_baseline", "s2:generation_time")
+    for item in sorted(items, key=lambda item: [item["properties"][name] for name in order]):
+        latest[item["properties"]["grid:code"], item["properties"]["datetime"]] = item
+    return list(latest.values())
+
+
+def group_by_solar_day(items, geobox):
+    """Return the items that touch the cell, by solar day and in mosaic order."""
+    to_degrees = get_transformer(geobox.epsg, 4326).transform
+    box = shapely.box(*geobox.bounds)
+    outline = shapely.transform(box.segmentize(box.length / 32), to_degrees, interleaved=False)
+    solar_offset = datetime.timedelta(hours=to_degrees(box.centroid.x, box.centroid.y)[0] / 15)
+
+    def get_mosaic_order(item):
+        return item["properties"]["proj:epsg"] != geobox.epsg, item["properties"]["grid:code"], item["id"]
+
+    days = defaultdict(list)
+    for item in sorted(select_latest_processings(items), key=get_mosaic_order):
+        if outline.intersects(shapely.geometry.shape(item["geometry"])):
+            days[
+                (datetime.datetime.fromisoformat(item["properties"]["datetime"]) + solar_offset).date()
+            ].append(item)
+    return days
+
+
+def mosaic_day(items, geobox, request, used_assets):
+    """Return one solar day's plane of each requested band, and where the day is clear."""
+    shape, mask_options = (geobox.height, geobox.width), request.get("mask", {})
+    inputs = {name: INDICES.get(name, ((name,), np.positive)) for name in request["bands"]}
+    planes = {band: np.full(shape, np.nan) for bands, _ in inputs.values() for band in bands}
+    is_assigned, is_clear = np.zeros(shape, bool), np.zeros(shape, bool)
+    for item in items:
+        if mask_options != "none":
+            has_data, is_scene_clear = read_mask(item, geobox, mask_options)
+            is_selected = is_scene_clear & ~is_assigned
+            is_assigned |= has_data
+        for band, plane in planes.items():
+            if mask_options == "none":
+                is_selected = np.isnan(plane)
+            if is_selected.any():
+                asset = find_asset(item, band)
+                used_assets.add((item["id"], asset))
+                values = round_to_stored(read_band(item, asset, geobox, request.get("resampling", "nearest")))
+                np.copyto(plane, values, where=is_selected)
+                is_clear |= ~np.isnan(plane) if mask_options == "none" else is_selected
+    results = {
+        name: round_to_stored(formula(*map(planes.get, bands))) for name, (bands, formula) in inputs.items()
+    }
+    return results, is_clear
+
+
+def get_period_label(day, start, period):
+    if period == "month":
+        return day.replace(day=1)
+    return start if period == "all" else day - datetime.timedelta((day - start).days % int(period[:-1]))
+
+
+def fill_gaps(values, dates, max_gap):
+    """Interpolate, in place and linearly in days, over runs of at most `max_gap` steps; return their flags."""
+    is_gap = np.isnan(values)
+    for before in range(len(dates)):
+        for after in range(before + 2, min(before + max_gap + 2, len(dates))):
+            is_run = ~is_gap[before] & ~is_gap[after] & is_gap[before + 1 : after].all(axis=0)
+            difference = values[after].astype(float) - values[before]
+            for step in range(before + 1, after):
+                change = difference * (dates[step] - dates[before]).days / (dates[after] - dates[before]).days
+                values[step][is_run] = np.rint(values[before] + change)[is_run]
+    return is_gap & ~np.isnan(values)
+
+
+def build_expected_cube(items, geobox, request):
+    """Return the cube of the cell `geobox` for `request`, a dict with canonical band names."""
+    start, end = (datetime.date.fromisoformat(str(request["dates"][key])) for key in ("start", "end"))
+    all_days = [start + datetime.timedelta(index) for index in range((end - start).days + 1)]
+    items_by_day = group_by_solar_day(items, geobox)
+    composite = None if request.get("composite") == "none" else request.get("composite")
+    steps = defaultdict(list)
+    for day in all_days:
+        if composite or day in items_by_day:
+            label = get_period_label(day, start, composite["period"]) if composite else day
+            steps[label] += [items_by_day[day]] if day in items_by_day else []
+    shape = (len(steps), geobox.height, geobox.width)
+    bands = {name: np.full(shape, np.nan, np.float32) for name in request["bands"]}
+    cube = ExpectedCube(list(steps), bands, np.zeros(shape, int) if composite else None, set())
+    with rasterio.Env(GDAL_DISABLE_READDIR_ON_OPEN="EMPTY_DIR"), warnings.catch_warnings():
+        warnings.simplefilter("ignore", RuntimeWarning)  # All-NaN slices and divisions by zero give nodata.
+        for step, days in enumerate(steps.values()):
+            mosaics = [mosaic_day(day_items, geobox, request, cube.used_assets) for day_items in days]
+            for name, values in bands.items():
+                stack = np.array([planes[name] for planes, _ in mosaics], float)
+                if len(stack) == 1:
+                    values[step] = stack[0]
+                elif len(stack):
+                    reduce_stack = np.nanmean if composite.get("method") == "mean" else np.nanmedian
+                    values[step] = round_to_stored(reduce_stack(stack, axis=0))
+            if composite:
+                cube.clear_count[step] = sum(is_clear for _, is_clear in mosaics)
+    if max_gap := request.get("gap_fill", {}).get("max_gap"):
+        cube.filled = {name: fill_gaps(values, cube.dates, max_gap) for name, values in bands.items()}
+    return cube
+
+
+def list_differences(dataset, expected, tolerance=0):
+    """Describe how `dataset`, a cube decoded by xarray, differs from `expected` by more than `tolerance`."""
+    dates = dataset["time"].values.astype("datetime64[D]").tolist()
+    if dates != expected.dates:
+        return [
+            f"time: {len(dates)} steps differ from the expected ones in {set(dates) ^ set(expected.dates)}"
+        ]
+    if set(dataset.data_vars) != set(expected.bands):
+        return [f"variables: {list(dataset.data_vars)}, expected {list(expected.bands)}"]
+    variables = expected.bands | {f"{name}_filled": flags for name, flags in expected.filled.items()}
+    if expected.clear_count is not None:
+        variables["clear_count"] = expected.clear_count
+    differences = []
+    for name, expected_values in variables.items():
+        is_band = name in expected.bands
+        values = np.rint(dataset[name].values / (SCALE if is_band else 1))
+        is_wrong = ~np.isclose(values, expected_values, rtol=0, atol=tolerance * is_band, equal_nan=True)
+        if is_wrong.any():
+            index = tuple(np.argwhere(is_wrong)[0].tolist())
+            differences.append(
+                f"{name}: {is_wrong.sum()} of {is_wrong.size} values differ; "
+                f"at {index} it is {values[index]}, expected {expected_values[index]}"
+            )
+    return differences
