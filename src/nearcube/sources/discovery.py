@@ -50,7 +50,7 @@ def find_scenes(
     collector = _SceneCollector(source, recipe, area, imports, generations or {}, pinned_item_ids)
     with closing(ArchiveSession(source, cancel)) as session:
         if source.url:
-            slices = create_slices(area, *collector.time_range, session.thread_count)
+            slices = create_slices(collector.area_parts, *collector.time_range, session.thread_count)
             search_archive(session, source.url, slices, collector.add_listed_items)
         candidates = collector.select_candidates()
         resolved_scenes = session.map_parallel(
@@ -79,13 +79,13 @@ class _SceneCollector:
         self.time_range = compute_time_range(recipe.start, recipe.end, area)
         self._source, self._recipe, self._generations = source, recipe, generations
         self._profile = create_profile(source)
-        self._area = area
-        shapely.prepare(area)
+        self.area_parts = shapely.get_parts(shapely.get_parts(area))  # A collection may hold multipolygons.
+        self._area_index = shapely.STRtree(self.area_parts)
         self._pinned_item_ids = pinned_item_ids
         self._imports: dict[str, ImportRecord] = {}
         for record in imports:
             self._imports[record.item_id] = merge_import_records(self._imports.get(record.item_id), record)
-        self._lock = threading.Lock()  # A prepared geometry is not thread-safe.
+        self._lock = threading.Lock()
         self._item_ids: set[str] = set()
         self._candidates: list[Candidate] = []
         # Requested bands that only the items can validate and that none has had so far.
@@ -109,8 +109,7 @@ class _SceneCollector:
         candidates, self._candidates = self._candidates, []
         if self._pinned_item_ids is None:
             candidates = list(select_processings(candidates))
-        intersects = shapely.intersects(self._area, [candidate.footprint for candidate in candidates] or None)
-        candidates = [candidate for index, candidate in enumerate(candidates) if intersects[index]]
+        candidates = [item for item in candidates if self._is_near_area(item.footprint, 0.0)]
         self._check_granule_count(len(candidates))
         if candidates and self._unseen_bands:
             band = min(self._unseen_bands)
@@ -127,7 +126,7 @@ class _SceneCollector:
             if item.id == "":
                 raise ValueError("it has no id")
             footprint = create_footprint(item)
-            if not shapely.dwithin(self._area, footprint, AREA_MARGIN):
+            if not self._is_near_area(footprint, AREA_MARGIN):
                 return
             time = compute_acquisition_time(item, footprint)
             if not self.time_range[0] <= time <= self.time_range[1]:
@@ -161,6 +160,11 @@ class _SceneCollector:
             )
         )
         self._check_granule_count(len(self._candidates) // _MAX_PROCESSINGS)
+
+    def _is_near_area(self, footprint: shapely.Geometry, distance: float) -> bool:
+        # One nearest part suffices, whereas a range query would list the hundreds of cells under a scene.
+        nearest_index = self._area_index.nearest(footprint)
+        return nearest_index is not None and footprint.distance(self.area_parts[nearest_index]) <= distance
 
     def _check_granule_count(self, scene_count: int) -> None:
         granule_count = scene_count * (len(self._recipe.source_bands) + bool(self._recipe.read_rule.mask))

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from nearcube.sources.errors import ArchiveResponseError
 from nearcube.sources.granules import PENDING_ETAG, create_id
-from nearcube.sources.imports import BLAKE3_PREFIX
+from nearcube.sources.multihash import BLAKE3_PREFIX
 from nearcube.sources.session import ArchiveRequest, ArchiveSession
 from nearcube.spec.scenes import Granule, Scene
 

@@ -13,7 +13,6 @@ from nearcube.spec.encoding import encode_canonical
 from nearcube.spec.records import ImportRecord
 from nearcube.spec.scenes import IMPORT_SCHEME
 
-BLAKE3_PREFIX = "1e20"  # Of a multihash.
 # Property of an item whose id, time and footprint were derived from files that came without STAC.
 DERIVED_PROPERTY = "nearcube:derived"
 ITEM_ERRORS = (ValueError, TypeError, IndexError, OverflowError)  # What malformed item metadata raises.

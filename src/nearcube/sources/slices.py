@@ -70,9 +70,9 @@ def compute_time_range(start: datetime.date, end: datetime.date, area: shapely.G
     )
 
 
-def create_slices(area: shapely.Geometry, start: int, end: int, connection_count: int) -> list[Slice]:
-    """Return slices that cover `area` from `start` to `end` and occupy `connection_count` connections."""
-    boxes = _cover_with_boxes(shapely.bounds(shapely.get_parts(area)), _MAX_BOX_COUNT)
+def create_slices(polygons: np.ndarray, start: int, end: int, connection_count: int) -> list[Slice]:
+    """Return slices that cover `polygons` from `start` to `end` and occupy `connection_count` connections."""
+    boxes = _cover_with_boxes(shapely.bounds(polygons), _MAX_BOX_COUNT)
     count = max(1, min(math.ceil(connection_count / len(boxes)), (end - start) // _MIN_SLICE_SECONDS))
     edges = [start + (end - start) * index // count for index in range(count + 1)]
     return [Slice(box, *pair) for box in boxes for pair in itertools.pairwise(edges)]

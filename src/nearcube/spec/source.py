@@ -5,6 +5,7 @@ from typing import Literal
 from nearcube.spec.encoding import Record
 
 ProfileName = Literal["sentinel-2-l2a", "landsat-c2-l2", "generic"]
+BoaOffset = Literal["auto", "present", "absent"]
 
 
 class _Settings(Record, frozen=True, forbid_unknown_fields=True):
@@ -92,7 +93,7 @@ class Source(_Settings, frozen=True):
     # files in place. See journal/fill.md.
     unverified_ranges: bool = False
     # Whether stored Sentinel-2 values include the offset of 1000. "auto" decides for each item.
-    boa_offset: Literal["auto", "present", "absent"] = "auto"
+    boa_offset: BoaOffset = "auto"
     auth: BearerAuth | OAuth | SasAuth | None = None
     credential_origins: tuple[str, ...] = ()  # Receive the credentials of `auth`, like the origin of `url`.
     s3: S3Settings = S3Settings()
