@@ -7,8 +7,8 @@ from typing import Any, NamedTuple, TypeVar
 
 from nearcube.client.region_files import read_features
 from nearcube.errors import InvalidRequestError
-from nearcube.models.bundle import LABELS_FILE, create_bundle, encode_bundle
-from nearcube.models.labels import encode_labels
+from nearcube.models.bundle import create_bundle, encode_bundle
+from nearcube.models.labels import LABELS_FILE, encode_labels
 from nearcube.spec import limits
 from nearcube.spec.region_forms import FeatureCollection
 from nearcube.spec.request import Request, decode_json, encode_request, validate_request

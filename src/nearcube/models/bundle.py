@@ -18,7 +18,6 @@ from nearcube.spec import limits
 from nearcube.spec.encoding import decode, encode
 
 FORMAT_VERSION = 1
-LABELS_FILE = "labels.json"  # The only file of a sample bundle.
 
 
 def encode_bundle(files: Mapping[str, bytes]) -> bytes:

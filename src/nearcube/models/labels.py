@@ -9,6 +9,7 @@ from nearcube.errors import InvalidRequestError
 from nearcube.spec.encoding import Record, encode_canonical
 from nearcube.spec.region_forms import FeatureCollection
 
+LABELS_FILE = "labels.json"
 FIELD_ID_COLUMN = "field_id"
 # Columns that sampling and its export add. A label column with one of these names gets the prefix "label_".
 _RESERVED_COLUMNS = (FIELD_ID_COLUMN, "cell_id", "row", "column", "x", "y", "epsg", "geometry")

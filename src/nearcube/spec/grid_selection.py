@@ -12,7 +12,7 @@ from nearcube.spec.limits import check_cell_count
 from nearcube.spec.region import Geometries, Indices
 
 # An overlap narrower than this many pixels is rounding error, not shared area.
-_TOLERANCE_PIXELS = 1e-5
+TOLERANCE_PIXELS = 1e-5
 _QUADRANTS = np.array([(0, 0), (1, 0), (0, 1), (1, 1)])
 
 
@@ -39,7 +39,7 @@ def select_positions(
     left and top edges. `previous_count` cells of other UTM zones count towards MAX_CELL_COUNT.
     """
     extent = np.array(cell_size) * resolution
-    tolerance = _TOLERANCE_PIXELS * resolution
+    tolerance = TOLERANCE_PIXELS * resolution
     bounds = shapely.bounds(parts)
     is_point = shapely.get_dimensions(parts) == 0
     scaled_points = (bounds[is_point, :2] + (tolerance, -tolerance)) / extent

@@ -161,7 +161,8 @@ def create_model_spec(request: Request, bundle_id: str | None) -> ModelSpec | No
     if bundle_id is None:
         raise InvalidRequestError("a request with model or sample needs the multipart part 'bundle'")
     if isinstance(options, SampleOptions):
-        return ModelSpec("sample", "sample", "1", bundle_id, "sample", {}, options.features)
+        params = {"clip_to_zone": request.grid.crs == "utm" and request.grid.cells is None}
+        return ModelSpec("sample", "sample", "1", bundle_id, "sample", params, options.features)
     return ModelSpec(
         kind=options.kind,
         name=options.name,

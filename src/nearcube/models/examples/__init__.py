@@ -1,0 +1,1 @@
+"""Example models, which are submitted as files like any other model."""

@@ -1,0 +1,43 @@
+"""Messages between a `ModelRunner` and its runner processes, and the failure that they report."""
+
+from typing import Literal
+
+from nearcube.errors import NearcubeError
+from nearcube.spec.encoding import Record
+from nearcube.spec.results import FailureReason
+from nearcube.spec.stamps import ModelSpec
+
+
+class ModelFailure(NearcubeError):
+    """A model did not load or predict. With the reason "worker_crashed", the model is not at fault."""
+
+    def __init__(self, reason: FailureReason, message: str) -> None:
+        super().__init__(reason, message)
+        self.reason = reason
+        self.message = message
+
+    def __str__(self) -> str:
+        return self.message
+
+
+class ModelContractError(NearcubeError):
+    """A model's declaration or result is invalid. It is reported as "model_error", without a traceback."""
+
+
+class Call(Record, frozen=True):
+    """Load `model`, and predict if `cube_path` is set. All calls to one process have the same model."""
+
+    model: ModelSpec
+    bundle_directory: str
+    memory_bytes: int | None
+    cube_path: str | None = None
+    library_versions: dict[str, str] | None = None  # From the stamp.
+
+
+class Reply(Record, frozen=True):
+    """A call is answered with "accepted", then "loaded" if the model loads, then one of the other statuses."""
+
+    status: Literal["accepted", "loaded", "done", "error", "exited", "out_of_memory", "corrupt_cube"]
+    message: str = ""
+    library_versions: dict[str, str] = {}
+    files: dict[str, bytes] = {}
