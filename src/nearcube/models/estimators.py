@@ -41,7 +41,7 @@ def load_sklearn_estimator(path: Path, method_name: str) -> Estimator:
             if saved.split(".")[:2] != installed.split(".")[:2]:
                 raise ModelContractError(
                     f"{path.name} was saved by scikit-learn {saved}, but the node has {installed}, "
-                    "which may give wrong results; train with the node's version, or convert the model to ONNX"
+                    "which may give wrong results; train with the node's version, or convert it to ONNX"
                 )
     method = getattr(estimator, method_name, None)
     if not callable(method):

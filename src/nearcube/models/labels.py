@@ -31,7 +31,8 @@ class Labels(Record, frozen=True):
     columns: list[LabelColumn]
 
 
-def _create_column(name: str, values: list[Any]) -> LabelColumn:
+def create_column(name: str, values: list[Any]) -> LabelColumn:
+    """Return `values` with the narrowest type that holds them all. NaN becomes null."""
     values = msgspec.json.decode(encode_canonical(values))
     types = {type(value) for value in values if value is not None}
     if types == {bool}:
@@ -51,13 +52,13 @@ def encode_labels(
     all_names = collection.get_column_names()
     if id_column is None and FIELD_ID_COLUMN in all_names:
         id_column = FIELD_ID_COLUMN
-    columns = [_create_column(FIELD_ID_COLUMN, collection.get_ids(id_column))]
+    columns = [create_column(FIELD_ID_COLUMN, collection.get_ids(id_column))]
     for name in dict.fromkeys(all_names if column_names is None else column_names):
         if name == id_column == FIELD_ID_COLUMN:
             continue
         output_name = f"label_{name}" if name in _RESERVED_COLUMNS else name
         if any(column.name == output_name for column in columns):
             raise InvalidRequestError(f"two label columns would be named {output_name!r}; set sample.columns")
-        columns.append(_create_column(output_name, collection.get_column(name)))
+        columns.append(create_column(output_name, collection.get_column(name)))
     geometries = [feature["geometry"] for feature in collection.features]
     return encode_canonical(Labels(collection.crs, geometries, columns))

@@ -45,6 +45,6 @@ def check_library_versions(installed: dict[str, str], stamped: dict[str, str]) -
     for name in sorted({*installed, *stamped}):
         if installed.get(name) != stamped.get(name):
             raise ModelContractError(
-                f"the job is stamped with {name} {stamped.get(name)}, but this node has {installed.get(name)}; "
+                f"the stamp has {name} {stamped.get(name)}, but this node has {installed.get(name)}; "
                 "install one version on every node, then retry the job"
             )

@@ -106,7 +106,7 @@ def encode_prediction(result: Any, geobox: GeoBox) -> dict[str, bytes]:
         result = result.to_dataarray("layer") if result.dims else dict(result.data_vars)
     if isinstance(result, Mapping):
         return {VALUES_FILE: _encode_values(result)}
-    expected = f"expected a dict, or an array of shape (y, x) or (layer, y, x) with (y, x) = {geobox.height, geobox.width}"
+    expected = f"expected a dict, or a (y, x) or (layer, y, x) array with y={geobox.height}, x={geobox.width}"
     if not hasattr(result, "__array__"):
         raise ModelContractError(f"the model returned {type(result).__name__}; {expected}")
 

@@ -35,7 +35,7 @@ class Call(Record, frozen=True):
 
 
 class Reply(Record, frozen=True):
-    """A call is answered with "accepted", then "loaded" if the model loads, then one of the other statuses."""
+    """A call is answered with "accepted", then "loaded" if the model loads, then a final status."""
 
     status: Literal["accepted", "loaded", "done", "error", "exited", "out_of_memory", "corrupt_cube"]
     message: str = ""

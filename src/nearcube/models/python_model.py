@@ -89,13 +89,14 @@ def load_python_model(model: ModelSpec, directory: Path) -> Callable[[xarray.Dat
     except AttributeError:
         names = [name for name, value in vars(module).items() if inspect.isfunction(value)]
         raise ModelContractError(
-            f"entry_point {attribute!r} is not defined in {module_name}; its functions are: {', '.join(names) or 'none'}"
+            f"entry_point {attribute!r} is not defined in {module_name}; "
+            f"its functions are: {', '.join(names) or 'none'}"
         ) from None
     try:
         inspect.signature(function, follow_wrapped=False).bind(None, **model.params)
     except TypeError as error:
         raise ModelContractError(
-            f"entry_point {attribute!r} cannot be called with a cube and the params {list(model.params)}: {error}"
+            f"entry_point {attribute!r} does not accept a cube and the params {list(model.params)}: {error}"
         ) from None
     except ValueError:
         pass  # A compiled function has no signature.

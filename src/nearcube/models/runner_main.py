@@ -128,7 +128,9 @@ def _predict_cube(predictor: Predictor, cube_path: str) -> Reply:
         return Reply("corrupt_cube", str(error.args[-1]))
     with reader:
         try:
-            files = predictor(open_cube(reader), msgspec.convert(reader.marker.header.stamp, CubeStamp))
+            files = predictor(
+                open_cube(reader), msgspec.json.decode(reader.marker.header.stamp, type=CubeStamp)
+            )
         except Exception:
             if reader.read_error is None:
                 raise

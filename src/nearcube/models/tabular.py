@@ -50,7 +50,7 @@ class TabularModel:
         trained_names = self._estimator.feature_names
         if names != trained_names and sorted(names) == sorted(trained_names):
             raise ModelContractError(
-                f"model.features is not in the order of training, which starts with {', '.join(trained_names[:4])}; "
+                f"model.features is not in the order of training, which starts with {trained_names[0]}; "
                 "remove model.features to use that order"
             )
 
@@ -59,7 +59,7 @@ class TabularModel:
         names, matrix = read_features(cube, stamp.recipe, self._feature_names)
         if self._estimator.feature_count not in (None, len(names)):
             raise ModelContractError(
-                f"the model takes {self._estimator.feature_count} features, but model.features gives {len(names)}"
+                f"the model takes {self._estimator.feature_count} features, not the requested {len(names)}"
             )
         self._check_order(tuple(names))
         # The type and the layers of the result must not depend on whether the cell has a valid pixel.

@@ -94,9 +94,8 @@ def _restrict_groups(groups: list[CellGroup], request: Request) -> list[CellGrou
     if request.cells:
         requested = set(request.cells)
         if unknown := requested.difference(ids):
-            raise InvalidRequestError(
-                f"cells: {min(unknown)!r} is not a cell of the region; {suggest_name(min(unknown), ids[:2000])}"
-            )
+            hint = suggest_name(min(unknown), ids[:2000])
+            raise InvalidRequestError(f"cells: {min(unknown)!r} is not a cell of the region; {hint}")
         ids = [cell_id for cell_id in ids if cell_id in requested]
     if request.trial and request.trial < len(ids):
         # Equal intervals of a Hilbert curve are compact areas; take the middle cell of each.

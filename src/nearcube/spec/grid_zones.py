@@ -62,7 +62,7 @@ def split_by_zone(region: Region) -> Iterator[tuple[int, Region]]:
 
 
 def _clip_in_zone_crs(region: Region, part_in_degrees: Region, outline: shapely.Polygon) -> Region:
-    """Clip a region given in the zone's own CRS. Clipping in degrees would bend edges that lie on cell edges."""
+    """Clip a region given in the zone's own CRS. Clipping in degrees would bend its edges."""
     _, south, _, north = shapely.total_bounds(part_in_degrees.parts)
     nearby_outline = outline & shapely.box(-180, np.floor(south) - 1, 180, np.ceil(north) + 1)
     zone = project_region(Region(np.array([nearby_outline]), np.zeros(1, dtype=np.int64), WGS84), region.crs)

@@ -109,7 +109,8 @@ def _parse_bbox(form: BoundingBox) -> Region:
     if west > east:
         if not crs.is_geographic or west - east < 180:
             raise InvalidRequestError(
-                f"bbox has west {west:.10g} greater than east {east:.10g}; the order is [west, south, east, north]"
+                f"bbox has west {west:.10g} greater than east {east:.10g}; "
+                "the order is [west, south, east, north]"
             )
         east += 360
     ring = _convert_positions([(west, south), (east, south), (east, north), (west, north)])
@@ -129,7 +130,7 @@ def _unwrap_ring(ring: Any) -> NDArray[np.float64]:
         turns = np.cumsum(np.round(steps / 360))
     if turns[-1]:
         raise InvalidRequestError(
-            "a polygon encloses a pole, or has an ambiguous edge of more than 180 degrees of longitude; split it"
+            "a polygon encloses a pole, or has an ambiguous edge of over 180 degrees of longitude; split it"
         )
     coordinates[1:, 0] -= 360 * turns
     return coordinates

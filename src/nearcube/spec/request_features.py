@@ -44,7 +44,7 @@ def resolve_features(names: Sequence[str], recipe: Recipe, time_labels: Sequence
             time_index = time_indices.get(match[2])
         else:
             raise InvalidRequestError(
-                f"feature {name!r} is not one of the cube's {len(time_labels)} time steps from {recipe.start} "
+                f"feature {name!r} is not one of the {len(time_labels)} time steps from {recipe.start} "
                 f"to {recipe.end}; use the start date and the composite period of the training samples"
             )
         features.append(Feature(name, bands[match[1].lower()], time_index))

@@ -1,6 +1,6 @@
 """YAML decoding with JSON's scalar types.
 
-PyYAML's own constructors follow YAML 1.1, in which `1e-3` is text, `010` is 8 and `no` is false, and they keep
+PyYAML's constructors follow YAML 1.1, in which `1e-3` is text, `010` is 8 and `no` is false, and they keep
 the last of duplicate keys. Building values from the parser's events avoids that, and bounds alias expansion.
 """
 
