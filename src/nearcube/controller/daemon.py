@@ -20,11 +20,11 @@ from nearcube.controller.leader import Leader
 from nearcube.controller.leader_state import LeaderState
 from nearcube.controller.membership import Membership
 from nearcube.controller.node_client import NodeClient
-from nearcube.controller.process_pool import ProcessPool
 from nearcube.controller.repair import count_under_replicated
 from nearcube.controller.view import CatalogView
 from nearcube.errors import UnavailableError
 from nearcube.service.peers import PeerSession
+from nearcube.service.process_pool import ProcessPool
 from nearcube.service.server import create_application, start_server
 from nearcube.spec.records import ControllerRecord
 from nearcube.spec.settings import ControllerSettings

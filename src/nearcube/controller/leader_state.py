@@ -11,8 +11,8 @@ from nearcube.controller.election import Leadership
 from nearcube.controller.job_run import JobRun
 from nearcube.controller.membership import Membership
 from nearcube.controller.node_client import NodeClient
-from nearcube.controller.process_pool import ProcessPool
 from nearcube.controller.view import CatalogView
+from nearcube.service.process_pool import ProcessPool
 from nearcube.spec.records import NodeRecord
 from nearcube.spec.units import CellFailure, ExportUnit
 

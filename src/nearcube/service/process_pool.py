@@ -1,4 +1,4 @@
-"""Child processes for planning, which would otherwise stall the controller's event loop."""
+"""Child processes for CPU-bound calls, which would otherwise stall an event loop."""
 
 import asyncio
 import multiprocessing
@@ -16,7 +16,6 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 _LENGTH = struct.Struct("<Q")
-_MAX_IDLE_PROCESSES = 8
 _LARGE_RESULT_BYTES = 32 << 20  # A process that returns more is ended, which frees its memory.
 
 
@@ -40,7 +39,7 @@ def _serve_calls(connection: socket.socket) -> None:
             result = error
         except Exception as error:
             traceback.print_exc()
-            result = NearcubeError(f"Planning failed: {type(error).__name__}: {error}")
+            result = NearcubeError(f"{function.__name__} failed: {type(error).__name__}: {error}")
         data = pickle.dumps(result)
         del result
         connection.sendall(_LENGTH.pack(len(data)))
@@ -50,7 +49,8 @@ def _serve_calls(connection: socket.socket) -> None:
 class ProcessPool:
     """Reusable processes. Unlike with an executor, cancelling a call ends it, even during an outage."""
 
-    def __init__(self, preloaded_module: str) -> None:
+    def __init__(self, preloaded_module: str, max_idle_count: int = 8) -> None:
+        self._max_idle_count = max_idle_count
         self._context = multiprocessing.get_context("forkserver")
         self._context.set_forkserver_preload([preloaded_module, __name__])
         self._idle: list[_Child] = []
@@ -65,9 +65,10 @@ class ProcessPool:
             child.writer.write(pickle.dumps((function, args, kwargs)))
             (size,) = _LENGTH.unpack(await child.reader.readexactly(_LENGTH.size))
             result: T | NearcubeError = pickle.loads(await child.reader.readexactly(size))
-            is_reusable = size < _LARGE_RESULT_BYTES and len(self._idle) < _MAX_IDLE_PROCESSES
+            is_reusable = size < _LARGE_RESULT_BYTES and len(self._idle) < self._max_idle_count
         except (asyncio.IncompleteReadError, ConnectionError) as error:
-            raise NearcubeError("The planning process ended; it may have run out of memory") from error
+            message = f"The process of {function.__name__} ended; it may have run out of memory"
+            raise NearcubeError(message) from error
         finally:
             if is_reusable:
                 self._idle.append(child)
