@@ -1,0 +1,262 @@
+"""A node's transfers from one source: connection slots, fair order, retries and timeouts.
+
+All state belongs to the event loop. Only the attempts themselves run in threads, one for each slot.
+"""
+
+import asyncio
+import logging
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from functools import partial
+
+from nearcube.catalog.interface import Catalog
+from nearcube.errors import UnavailableError
+from nearcube.sources.access import ArchiveAccess
+from nearcube.sources.transfer_breaker import CircuitBreaker
+from nearcube.sources.transfer_file import ByteRange, GranuleError, RemoteFile, TransferFault
+from nearcube.sources.transfer_http import ArchiveConnection, Timing
+from nearcube.sources.transfer_limits import ConcurrencyLimit, LinkEstimate
+from nearcube.sources.transfer_queue import FairQueue, Ticket
+from nearcube.spec.records import ArchiveState
+from nearcube.spec.source import Source
+
+logger = logging.getLogger(__name__)
+
+STALL_TIMEOUT = 20.0  # Seconds without a byte.
+_MIN_STALL_TIMEOUT = 2.0
+MAX_ATTEMPTS = 8  # Failures of one transfer without progress, while the archive serves others.
+_FIRST_RETRY_DELAY = 0.02
+_MAX_RETRY_DELAY = 5.0
+_MAINTENANCE_INTERVAL = 0.1
+_THROTTLED_SECONDS = 10.0  # For this long after a 429, the published state is "throttled".
+_BLOCKED_JOB_MEMORY = 30.0  # Seconds without a transfer, after which a job's timeout starts again.
+_MAX_THREADS = 1024
+
+
+@dataclass(slots=True, eq=False)
+class _Transfer:
+    file: RemoteFile
+    byte_range: ByteRange
+    ticket: Ticket
+    result: asyncio.Future[None] = field(default_factory=asyncio.Future)
+    failure_count: int = 0  # Since the last progress, as are the next two.
+    own_failure_count: int = 0  # Failures that an outage or throttling does not explain.
+    first_failure_at: float | None = None
+    seen_success_count: int = 0
+    furthest_position: int = 0
+
+
+class ArchiveClient:
+    """Keeps up to `connection_count` requests in flight, on no more sockets than that for each host."""
+
+    def __init__(self, source: Source, catalog: Catalog, node_name: str) -> None:
+        self.source = source
+        self.link = LinkEstimate()
+        self._access = ArchiveAccess(source)
+        self._breaker = CircuitBreaker(catalog, source.name, node_name)
+        self._limit = ConcurrencyLimit()
+        self._queue: FairQueue[_Transfer] = FairQueue()
+        self._unfinished: set[_Transfer] = set()
+        self._running: dict[_Transfer, tuple[ArchiveConnection, asyncio.Future[Timing]]] = {}
+        self._idle_connections: list[ArchiveConnection] = []
+        self._threads = ThreadPoolExecutor(_MAX_THREADS, "transfer")
+        self._maintenance: asyncio.Task[None] | None = None
+        self._success_count = 0
+        self._paused_until = 0.0
+        self._throttled_until = 0.0
+        self._last_fault = ""  # Empty if the archive has served a request since.
+        # By job id: when the job was first and last seen waiting since `_last_fault` was set.
+        self._blocked_times: dict[str, tuple[float, float]] = {}
+
+    def update_source(self, source: Source) -> None:
+        """Apply changed settings to the next requests."""
+        if source != self.source:
+            self.source, self._access = source, ArchiveAccess(source)
+
+    def set_connection_count(self, connection_count: int) -> None:
+        """Change this node's share of the connections. Idle sockets above it are closed at once."""
+        self._limit.maximum = connection_count
+        self._dispatch()
+
+    async def fetch_range(self, file: RemoteFile, start: int, end: int | None, ticket: Ticket) -> None:
+        """Write the bytes from `start` to `end` into `file.path`, or raise `GranuleError`.
+
+        No thread writes to the file after this call ends, even if it is cancelled.
+        """
+        transfer = _Transfer(file, ByteRange(start, end, start), ticket, furthest_position=start)
+        self._unfinished.add(transfer)
+        if self._maintenance is None or self._maintenance.done():
+            self._maintenance = asyncio.create_task(self._run_maintenance())
+        self._enqueue(transfer)
+        try:
+            await transfer.result
+        finally:
+            self._unfinished.discard(transfer)
+            if transfer in self._running:
+                connection, attempt = self._running[transfer]
+                connection.abort()
+                await asyncio.wait([attempt])
+
+    async def close(self) -> None:
+        """Release the sockets and threads, after every `fetch_range` has ended."""
+        self.set_connection_count(0)
+        if self._maintenance:
+            await self._maintenance
+        self._threads.shutdown()
+
+    def _enqueue(self, transfer: _Transfer) -> None:
+        # In an outage the least tried transfer is the probe, so one bad file cannot hold the breaker open.
+        is_open = self._breaker.opened_at is not None
+        self._queue.push(transfer.ticket, transfer, transfer.failure_count if is_open else 0)
+        self._dispatch()
+
+    def _dispatch(self) -> None:
+        if self._breaker.opened_at is None and time.monotonic() >= self._paused_until:
+            while len(self._running) < self._limit.value and self._start_next_attempt():
+                pass
+        while self._idle_connections and len(self._idle_connections) + len(self._running) > self._limit.value:
+            self._idle_connections.pop(0).close()
+
+    def _start_next_attempt(self) -> bool:
+        while self._queue:
+            transfer = self._queue.pop()
+            if transfer.result.done() or transfer.file.is_complete:
+                self._queue.release(transfer.ticket)
+                _finish_transfer(transfer, None)
+                continue
+            connection = self._idle_connections.pop() if self._idle_connections else ArchiveConnection()
+            stall_timeout = min(STALL_TIMEOUT, max(_MIN_STALL_TIMEOUT, self.source.outage_timeout))
+            arguments = self._access, transfer.file, transfer.byte_range, stall_timeout
+            attempt = asyncio.wrap_future(self._threads.submit(connection.read_range, *arguments))
+            self._running[transfer] = connection, attempt
+            attempt.add_done_callback(partial(self._end_attempt, transfer))
+            return True
+        return False
+
+    def _end_attempt(self, transfer: _Transfer, attempt: asyncio.Future[Timing]) -> None:
+        connection, _ = self._running.pop(transfer)
+        self._queue.release(transfer.ticket)
+        error = attempt.exception()
+        if transfer.result.done() or isinstance(error, TransferFault):
+            connection.close()
+        else:
+            self._idle_connections.append(connection)
+        if transfer.result.done():
+            pass
+        elif isinstance(error, TransferFault):
+            self._handle_fault(transfer, error)
+        elif error is not None:
+            if isinstance(error, GranuleError) and error.reason != "archive_unavailable":
+                self._record_success()
+            _finish_transfer(transfer, error)
+        else:
+            self._record_success()
+            self.link.record_timing(attempt.result())
+            if transfer.byte_range.position < (transfer.byte_range.end or 0):
+                self._enqueue(transfer)  # The server limits the length of a range.
+            else:
+                _finish_transfer(transfer, None)
+        self._dispatch()
+
+    def _record_success(self) -> None:
+        self._success_count += 1
+        self._last_fault = ""
+        self._blocked_times.clear()
+        self._breaker.record_success()
+        self._limit.record_success()
+
+    def _handle_fault(self, transfer: _Transfer, fault: TransferFault) -> None:
+        now = time.monotonic()
+        if transfer.file.allows_parts and transfer.byte_range.position > transfer.furthest_position:
+            transfer.furthest_position = transfer.byte_range.position
+            transfer.failure_count = transfer.own_failure_count = 0
+            transfer.first_failure_at = None
+            self._record_success()
+            self._enqueue(transfer)
+            return
+        transfer.failure_count += 1
+        transfer.first_failure_at = transfer.first_failure_at or now
+        is_file_fault = fault.kind in ("invalid", "rejected")
+        if is_file_fault or (fault.kind == "outage" and self._success_count > transfer.seen_success_count):
+            transfer.own_failure_count += 1
+        transfer.seen_success_count = self._success_count
+        if fault.kind in ("denied", "rejected"):
+            self._access.invalidate()
+        delay = min(_FIRST_RETRY_DELAY * 2 ** min(transfer.failure_count, 16), _MAX_RETRY_DELAY)
+        # A second denial had fresh credentials, so it may be the archive's way of throttling.
+        if fault.kind == "throttled" or (fault.kind == "denied" and transfer.failure_count == 2):
+            self._limit.record_throttling()
+            self._throttled_until = now + fault.retry_after + _THROTTLED_SECONDS
+            self._paused_until = max(self._paused_until, now + delay)
+        if fault.kind in ("outage", "denied"):
+            self._breaker.record_failure(str(fault))
+        if not is_file_fault:
+            self._last_fault = str(fault)
+            pause_seconds = min(fault.retry_after, 2 * self.source.outage_timeout)
+            self._paused_until = max(self._paused_until, now + pause_seconds)
+        if transfer.own_failure_count >= MAX_ATTEMPTS * (1 if is_file_fault else 2):
+            message = f"{fault}, in {transfer.failure_count} attempts"
+            is_corrupt = fault.kind == "invalid"
+            _finish_transfer(
+                transfer, GranuleError("source_corrupt" if is_corrupt else "archive_unavailable", message)
+            )
+        elif not is_file_fault and now - transfer.first_failure_at > self.source.outage_timeout:
+            _finish_transfer(transfer, self._create_timeout_error(str(fault)))
+        elif self._breaker.opened_at is not None:
+            self._enqueue(transfer)  # The breaker paces the probes.
+        else:
+            asyncio.get_running_loop().call_later(delay, self._enqueue, transfer)
+
+    def _create_timeout_error(self, cause: str) -> GranuleError:
+        timeout = self.source.outage_timeout
+        return GranuleError(
+            "archive_unavailable", f"{cause}, for more than the outage_timeout of {timeout:g} s"
+        )
+
+    def _fail_expired_transfers(self) -> None:
+        """Fail the transfers of jobs that the archive has not served for `outage_timeout`.
+
+        The timeout runs for each job, so a job's later units do not each wait for it again.
+        """
+        now = time.monotonic()
+        if any(transfer.byte_range.received_at > now - 1.0 for transfer in self._running):
+            self._blocked_times.clear()
+        for transfer in self._unfinished:
+            first_time, last_time = self._blocked_times.get(transfer.ticket.job_id, (now, now))
+            first_time = now if now - last_time > _BLOCKED_JOB_MEMORY else first_time
+            self._blocked_times[transfer.ticket.job_id] = first_time, now
+            if now - first_time > self.source.outage_timeout and transfer not in self._running:
+                _finish_transfer(transfer, self._create_timeout_error(self._last_fault))
+
+    async def _run_maintenance(self) -> None:
+        is_active = True
+        while is_active or self._unfinished:
+            await asyncio.sleep(_MAINTENANCE_INTERVAL)
+            is_active = self._limit.maximum > 0
+            self._dispatch()
+            now = time.monotonic()
+            try:
+                if self._breaker.opened_at is None:
+                    is_throttled = is_active and now < self._throttled_until
+                    if is_throttled or (self._success_count and not self._last_fault):
+                        state = ArchiveState(
+                            "throttled" if is_throttled else "ok", "", self.link.bytes_per_second
+                        )
+                        await self._breaker.publish_state(state, force=not is_active)
+                elif not self._running:
+                    has_work = bool(self._unfinished) and now >= self._paused_until
+                    await self._breaker.coordinate_probe(has_work, self._start_next_attempt)
+            except UnavailableError as error:
+                logger.warning("Cannot share the state of source %s: %s", self.source.name, error)
+            if self._last_fault:
+                self._fail_expired_transfers()
+
+
+def _finish_transfer(transfer: _Transfer, error: BaseException | None) -> None:
+    if transfer.result.done():
+        return
+    if error is None:
+        transfer.result.set_result(None)
+    else:
+        transfer.result.set_exception(error)

@@ -1,0 +1,86 @@
+"""What the fills of one fetcher process share."""
+
+import asyncio
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
+from dataclasses import dataclass, field
+from typing import TypeVar, TypeVarTuple
+from weakref import WeakValueDictionary
+
+from nearcube.catalog.interface import Catalog
+from nearcube.service.peers import PeerSession
+from nearcube.service.process_pool import ProcessPool
+from nearcube.sources.transfer import ArchiveClient
+from nearcube.sources.transfer_queue import FairQueue, Ticket
+from nearcube.spec.settings import NodeSettings
+from nearcube.tiles.granule_fetch import AssetHint
+from nearcube.tiles.peers import TilePeers
+from nearcube.tiles.pins import PinTable
+from nearcube.tiles.store import TilePaths
+
+T = TypeVar("T")
+Arguments = TypeVarTuple("Arguments")
+
+
+class FairSemaphore:
+    """A semaphore whose waiters are served in the order of a `FairQueue`."""
+
+    def __init__(self, slot_count: int) -> None:
+        self._free_count = slot_count
+        self._queue: FairQueue[tuple[Ticket, asyncio.Future[None]]] = FairQueue()
+
+    @asynccontextmanager
+    async def hold_slot(self, ticket: Ticket, rank: int = 0) -> AsyncIterator[None]:
+        """Hold one slot inside the context."""
+        grant = asyncio.Future[None]()
+        self._queue.push(ticket, (ticket, grant), rank)
+        self._grant_slots()
+        try:
+            await grant
+            yield
+        finally:
+            if not grant.cancelled():
+                self._queue.release(ticket)
+                self._free_count += 1
+                self._grant_slots()
+
+    def _grant_slots(self) -> None:
+        while self._free_count and self._queue:
+            ticket, grant = self._queue.pop()
+            if grant.cancelled():
+                self._queue.release(ticket)
+            else:
+                self._free_count -= 1
+                grant.set_result(None)
+
+
+@dataclass
+class SourceState:
+    """A source as this node uses it. What was learned about it outlasts its units."""
+
+    archive: ArchiveClient
+    hints: dict[str, AssetHint] = field(default_factory=dict)  # By asset key.
+    connection_counts: list[int] = field(default_factory=list)  # Of the running units.
+    # By job id. They bound the scenes that have staged source bytes, and so the staging directory.
+    scene_limits: WeakValueDictionary[str, asyncio.Semaphore] = field(default_factory=WeakValueDictionary)
+
+
+class FillContext:
+    """Connections, ingest processes and limits."""
+
+    def __init__(self, settings: NodeSettings, catalog: Catalog, session: PeerSession) -> None:
+        self.settings = settings
+        self.paths = TilePaths(settings.data_dir)
+        self.peers = TilePeers(settings, catalog, session)
+        self.pins = PinTable(catalog, self.peers)
+        # For scenes that do not wait for an archive, so that an outage never holds them up.
+        self.local_scenes = FairSemaphore(3 * settings.worker_count + 4)
+        self._processes = ProcessPool("nearcube.tiles.ingest_preload", settings.worker_count)
+        self._process_slots = FairSemaphore(settings.worker_count)
+
+    async def run_task(
+        self, ticket: Ticket, rank: int, task: Callable[[*Arguments], T], *arguments: *Arguments
+    ) -> T:
+        """Run a function of `ingest_tasks` in an ingest process. Within a job, a lower `rank` goes first."""
+        async with self._process_slots.hold_slot(ticket, rank):
+            return await self._processes.run(task, *arguments)

@@ -1,0 +1,14 @@
+"""Imported by the fork server of the ingest processes, so that each starts with its kernels loaded."""
+
+import gc
+
+import numpy as np
+
+import nearcube.tiles.ingest  # noqa: F401
+from nearcube.raster.compilation import compile_kernels
+from nearcube.raster.source_reader import accumulate_rows
+
+compile_kernels()
+for _dtype in (np.uint8, np.uint16):
+    accumulate_rows(np.zeros((1, 1), _dtype), np.zeros((1, 1), _dtype), 0, 0)
+gc.freeze()

@@ -1,0 +1,62 @@
+"""Messages between tile stores and the nodes that fill them."""
+
+import struct
+from typing import Annotated, Literal
+
+import msgspec
+
+from nearcube.raster.pack_blocks import Layer, LayerKey
+from nearcube.spec.encoding import Record
+from nearcube.tiles.receipts import Receipt
+
+INVENTORY_PATH = "/internal/tiles/inventory"  # list[InventoryQuery] -> list[list[PackListing]]
+BLOCKS_PATH = "/internal/tiles/blocks"  # list[BlockSelection] -> the bytes of one pack
+# DELIVERY_SIZE, a DeliveryBatch, and then the packs' bytes unless they are staged -> list[DeliveryStatus]
+DELIVERY_PATH = "/internal/tiles/deliveries"
+DELIVERY_SIZE = struct.Struct("<I")
+
+PackName = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{24}\Z")]  # Random, so never reused.
+DeliveryStatus = Literal["stored", "stale", "full"]  # "stale": one of the `base_packs` is gone.
+
+
+class InventoryQuery(Record, frozen=True):
+    """Asks for a node's packs of a scene, with the layers of `granule_ids` only."""
+
+    scene_key: str
+    granule_ids: frozenset[str]
+    group_key: str | None = None  # None is every group.
+
+
+class PackListing(Record, frozen=True):
+    """The index of a stored pack."""
+
+    name: PackName
+    group_key: str
+    layers: list[tuple[Layer, bytes]]  # With the block ids, as uint32.
+    attachments: dict[str, bytes]
+
+
+class BlockSelection(Record, frozen=True):
+    """Some blocks of a stored pack."""
+
+    name: PackName
+    layer_key: LayerKey
+    block_ids: bytes  # uint32.
+
+
+class Delivery(Record, frozen=True):
+    """New packs of one scene and group. They are stored all or none."""
+
+    group_key: str
+    scene_key: str
+    packs: dict[PackName, int]  # Size by name.
+    base_packs: frozenset[str]  # Stored packs that `receipt` also counts on.
+    rule_hash: int
+    receipt: Receipt
+
+
+class DeliveryBatch(Record, frozen=True):
+    """Deliveries to one node."""
+
+    deliveries: list[Delivery]
+    is_staged: bool  # The packs are already in the node's staging directory.
