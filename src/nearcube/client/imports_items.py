@@ -105,7 +105,7 @@ class ItemFinder:
             item_id = self._get_item_id(path, name)
             if (other_path := groups[item_id, name.time].setdefault(name.asset, path)) != path:
                 raise InvalidRequestError(
-                    f"{other_path} and {path} are both the asset {name.asset!r} of item {item_id!r}; rename one"
+                    f"{other_path} and {path} are both asset {name.asset!r} of item {item_id!r}; rename one"
                 )
         items = [self._derive_item(*identity, files) for identity, files in groups.items()]
         self.skipped_counts["unused"] += len(paths) - sum(len(item.paths) for item in items)

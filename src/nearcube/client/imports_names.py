@@ -61,7 +61,7 @@ class FileNameParser:
         dated = [index for index, name in enumerate(names) if _TIME.search(name)]
         if not dated:
             raise InvalidRequestError(
-                f"{path}: the acquisition date is unknown; put it in the name of the file or of its directory "
+                f"{path}: the acquisition date is unknown; put it in the name of the file or its directory "
                 "as YYYYMMDD or YYYY-MM-DD, or import a STAC item"
             )
         products = [names[index] for index in dated if _PRODUCT_NAME.match(names[index])]

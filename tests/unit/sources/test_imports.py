@@ -1,0 +1,197 @@
+"""Local files become import records, and those become scenes."""
+
+import hashlib
+import json
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+import rasterio
+
+from nearcube.client.imports import LocalImport
+from nearcube.errors import InvalidRequestError
+from nearcube.sources.imports import merge_import_records
+from nearcube.spec.encoding import digest_bytes
+from nearcube.spec.source import Source
+from tests.support.stac_server import REAL_DATA, create_item, list_scenes, requires_real_data, write_raster
+
+SENTINEL2 = Source("test", collection="c", profile="sentinel-2-l2a")
+LANDSAT = Source("test", profile="landsat-c2-l2")
+GENERIC = Source("test")
+
+
+class BlobStore(dict):
+    def import_path(self, source, path):
+        with ThreadPoolExecutor(2) as executor:
+            local_import = LocalImport(source, path, executor)
+            self.summary = local_import.summary
+            return list(local_import.upload_items(self.upload_file))
+
+    def upload_file(self, path):
+        data = path.read_bytes()
+        self[digest_bytes(data)] = data
+        return digest_bytes(data)
+
+    def read_href(self, href):
+        object_id, offset, size = href.split("/")[2:]
+        return self[object_id][int(offset) :][: int(size)]
+
+
+@pytest.fixture
+def store():
+    return BlobStore()
+
+
+def write_item(directory, item, keys, value=1500):
+    for key in keys:
+        write_raster(directory / item["assets"][key]["href"], value + len(key))
+    path = directory / f"{item['id']}.json"
+    path.write_text(json.dumps(item), "utf-8-sig")
+    return path
+
+
+def test_item_is_one_blob_and_skipped_assets_are_counted(store, tmp_path, server):
+    item = create_item("a")
+    item["assets"]["blue"] = {"href": f"{server.url}/blue.tif"}
+    item["assets"]["scl"]["href"] = write_raster(tmp_path / "the mask.tif", 4).as_uri()
+    records = store.import_path(SENTINEL2, write_item(tmp_path, item, ["red"]))
+    assert (len(store), store.summary.skipped) == (1, {"remote": 1, "absent": 1, "unused": 0})
+    (scene,) = list_scenes(SENTINEL2, imports=records, bands=["red", "nir"])
+    assert store.read_href(scene.bands[0].href) == (tmp_path / "a/red.tif").read_bytes()
+    assert store.read_href(scene.mask.href) == (tmp_path / "the mask.tif").read_bytes()
+    assert (scene.bands[0].offset, scene.bands[1].href, server.requests) == (-0.1, "", [])
+
+
+def test_every_container_gives_the_same_records(store, tmp_path):
+    items = [create_item("a"), create_item("b")]
+    links = [{"rel": "item", "href": f"./{write_item(tmp_path, item, ['red']).name}"} for item in items]
+    (tmp_path / "all.geojson").write_text(json.dumps({"type": "FeatureCollection", "features": items}))
+    (tmp_path / "catalog.json").write_text(json.dumps({"type": "Catalog", "links": links}))
+    records = store.import_path(SENTINEL2, tmp_path)
+    os.utime(tmp_path / "a/red.tif", (0, 0))
+    assert [record.item_id for record in records] == ["a", "b"]
+    assert store.import_path(SENTINEL2, tmp_path / "all.geojson") == records
+    assert store.import_path(SENTINEL2, tmp_path / "catalog.json") == records
+
+
+def test_second_import_adds_and_replaces_assets(store, tmp_path):
+    old_item = create_item("a", properties={"s2:processing_baseline": "02.14"})
+    (old,) = store.import_path(SENTINEL2, write_item(tmp_path / "old", old_item, ["red", "nir"]))
+    new_item = create_item("a")
+    new_item["assets"]["B04"] = new_item["assets"].pop("red")
+    (new,) = store.import_path(SENTINEL2, write_item(tmp_path / "new", new_item, ["B04", "scl"], 2500))
+    merged = merge_import_records(old, new)
+    before, after = (
+        list_scenes(SENTINEL2, imports=[record], bands=["red", "nir"])[0] for record in (old, merged)
+    )
+    assert after.bands[0].id != before.bands[0].id and after.bands[0].offset == -0.1
+    assert after.bands[1] == before.bands[1] and after.bands[1].offset == 0
+    assert after.mask.href and set(merged.object_ids) == store.keys()
+    assert merge_import_records(merged, new) == merged
+
+
+@pytest.mark.parametrize("is_same_content", [True, False])
+def test_loose_file_overrides_one_asset_of_the_archive(store, tmp_path, server, is_same_content):
+    item_id = "S2A_32TPR_20240601_0_L2A"
+    data = write_raster(tmp_path / item_id / "B04.tif", 1500).read_bytes()
+    checksum = "1220" + hashlib.sha256(data if is_same_content else b"other").hexdigest()
+    properties = {"earthsearch:boa_offset_applied": True}
+    server.items = [create_item(item_id, properties=properties, **{"file:checksum": checksum})]
+    source = server.create_source()
+    (before,) = list_scenes(source)
+    (after,) = list_scenes(source, imports=store.import_path(source, tmp_path))
+    assert store.read_href(after.bands[0].href) == data
+    assert (after.time, after.mask, after.bands[0].offset) == (before.time, before.mask, 0)
+    assert (after.compute_version() == before.compute_version()) == is_same_content
+
+
+@pytest.mark.parametrize(
+    ("source", "name", "expected_id", "expected_key"),
+    [
+        (SENTINEL2, "farm_2024-06-01_b4.TIF", "farm_2024-06-01", "B04"),
+        (SENTINEL2, "T32TPR_20240601T101031_B8A_20m.tif", "T32TPR_20240601T101031", "B8A"),
+        (SENTINEL2, "S2A_20240601_x.SAFE/R10m/T32_20240601_B08_10m.tif", "S2A_20240601_x", "B08"),
+        (SENTINEL2, "20240601/north/nir08.tif", "20240601_north", "B8A"),
+        (
+            LANDSAT,
+            "LT05_L2SP_010067_20240601_20240918_SR_B3.TIF",
+            "LT05_L2SP_010067_20240601_20240918",
+            "red",
+        ),
+        (GENERIC, "radar_20240601_vv.tif", "radar_20240601", "vv"),
+        (GENERIC, "soil_moisture_2024-06-01.tif", "2024-06-01_10.2884_45.6906", "soil_moisture"),
+        (GENERIC, "20240601.tif", "20240601_10.2884_45.6906", "data"),
+    ],
+)
+def test_names_of_files_without_stac(store, tmp_path, source, name, expected_id, expected_key):
+    write_raster(tmp_path / "input" / name, 1)
+    (record,) = store.import_path(source, tmp_path / "input")
+    assert (record.item_id, record.date, store.summary.asset_keys) == (
+        expected_id,
+        "2024-06-01",
+        {expected_key: 1},
+    )
+
+
+def test_band_names_and_scales_come_from_the_file(store, tmp_path):
+    with rasterio.open(write_raster(tmp_path / "s1_20240601_stack.tif", 1, count=2), "r+") as dataset:
+        dataset.descriptions, dataset.scales = ("vv", "vh"), (0.5, 0.25)
+    (scene,) = list_scenes(GENERIC, imports=store.import_path(GENERIC, tmp_path), bands=["vh"])
+    assert (scene.bands[0].band_index, scene.bands[0].scale, scene.epsg) == (1, 0.25, 32632)
+
+
+def truncate_file(path):
+    path.write_bytes(path.read_bytes()[:-100])
+
+
+@pytest.mark.parametrize(
+    ("create_input", "message"),
+    [
+        (lambda path: write_raster(path / "B04.tif", 1), "acquisition date is unknown"),
+        (lambda path: write_raster(path / "a_20240231_B04.tif", 1), "date in 'a_20240231' is invalid"),
+        (lambda path: write_raster(path / "a_20240601.tif", 1), "1 files belong to no band"),
+        (lambda path: write_raster(path / "S2A_MSIL1C_20240601_B04.tif", 1), "Level-1"),
+        (lambda path: write_raster(path / "a_20240601_B04.tif", 1, crs=None), "has no CRS"),
+        (lambda path: truncate_file(write_raster(path / "a_20240601_B04.tif", 1)), "not a complete"),
+        (lambda path: [write_raster(path / name / "a_20240601_B04.tif", 1) for name in "xy"], "are both"),
+        (lambda path: write_item(path, create_item("a", None), ["red"]), "neither datetime"),
+        (lambda path: truncate_file(write_item(path, create_item("a"), ["red"])), "not valid JSON"),
+        (
+            lambda path: write_item(path, create_item("a", **{"file:checksum": "1220" + "0" * 64}), ["red"]),
+            "does not match its asset's file:checksum",
+        ),
+    ],
+)
+def test_invalid_input_uploads_nothing(store, tmp_path, create_input, message):
+    create_input(tmp_path / "input")
+    with pytest.raises(InvalidRequestError, match=message):
+        store.import_path(SENTINEL2, tmp_path / "input")
+    assert store == {}
+
+
+def assert_same_raster(data, path):
+    with rasterio.MemoryFile(data) as file, file.open() as stored, rasterio.open(path) as original:
+        assert (stored.crs, stored.transform, stored.nodata) == (
+            original.crs,
+            original.transform,
+            original.nodata,
+        )
+        np.testing.assert_array_equal(stored.read(), original.read())
+
+
+def test_sidecar_georeferencing_is_embedded(store, tmp_path):
+    path = write_raster(tmp_path / "a_20240601_B04.tif", np.arange(64), profile="baseline", nodata=7)
+    assert path.with_suffix(".tif.aux.xml").exists()
+    (scene,) = list_scenes(SENTINEL2, imports=store.import_path(SENTINEL2, tmp_path))
+    assert_same_raster(store.read_href(scene.bands[0].href), path)
+    assert scene.offset_evidence[0] == scene.bands[0]
+
+
+@requires_real_data
+def test_real_sidecar_series_is_imported_losslessly(store):
+    directory = REAL_DATA / "rasters/s2-series/S2A_33TWL_20230815_0_L2A"
+    (scene,) = list_scenes(SENTINEL2, imports=store.import_path(SENTINEL2, directory))
+    assert store.summary.skipped == {"remote": 8, "absent": 2, "unused": 0}
+    assert_same_raster(store.read_href(scene.bands[0].href), directory / "B04.tif")
+    assert_same_raster(store.read_href(scene.mask.href), directory / "SCL.tif")
