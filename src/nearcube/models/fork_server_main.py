@@ -23,7 +23,6 @@ from nearcube.models.libraries import list_distributions
 from nearcube.models.preload import preload_kind, preload_xarray
 from nearcube.models.runner_main import serve_calls
 
-_CHANNEL_DESCRIPTOR = 3
 _REQUEST_TIMEOUT = 10.0
 
 
@@ -36,10 +35,11 @@ class _Server:
         self._distributions = list_distributions()
         self._clients: dict[int, socket.socket] = {}  # By runner pid.
         self._selector = selectors.DefaultSelector()
+        self._wakeup_sockets = socket.socketpair()
 
     def serve_clients(self, parent_pid: int) -> None:
         """Run until standard input closes or the process `parent_pid` exits."""
-        wakeup_reader, wakeup_writer = socket.socketpair()
+        wakeup_reader, wakeup_writer = self._wakeup_sockets
         wakeup_writer.setblocking(False)
         signal.set_wakeup_fd(wakeup_writer.fileno(), warn_on_full_buffer=False)
         signal.signal(signal.SIGCHLD, lambda *_: None)
@@ -68,6 +68,7 @@ class _Server:
             gc.freeze()  # A runner's collections then do not write to the shared pages.
             server_pid = os.getpid()
             if (pid := os.fork()) == 0:
+                client.close()
                 self._become_runner(server_pid, channel, log)
         except (OSError, ValueError):
             traceback.print_exc()
@@ -81,18 +82,20 @@ class _Server:
         _send_integer(client, pid)
 
     def _become_runner(self, server_pid: int, channel: int, log: int) -> NoReturn:
-        # This frame never returns, so no inherited socket object closes a descriptor number in reuse.
         try:
             process_control.exit_with_parent(server_pid)
             process_control.become_subreaper()
             process_control.raise_oom_score()
             signal.set_wakeup_fd(-1)
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-            for target, source in enumerate((os.open(os.devnull, os.O_RDONLY), log, log, channel)):
-                os.dup2(source, target)
-            os.set_inheritable(_CHANNEL_DESCRIPTOR, False)
-            os.closerange(_CHANNEL_DESCRIPTOR + 1, max(map(int, os.listdir("/dev/fd"))) + 1)
-            serve_calls(_CHANNEL_DESCRIPTOR, self._scratch_directory / str(os.getpid()), self._distributions)
+            for resource in (self._selector, self._listener, *self._wakeup_sockets, *self._clients.values()):
+                resource.close()
+            with open(os.devnull) as null_device:
+                for target, source in enumerate((null_device.fileno(), log, log)):
+                    os.dup2(source, target)
+            os.close(log)
+            os.set_inheritable(channel, False)
+            serve_calls(channel, self._scratch_directory / str(os.getpid()), self._distributions)
         except BaseException:
             traceback.print_exc()
         finally:

@@ -37,7 +37,7 @@ def _find_part_pixels(part: Any, geobox: GeoBox, clip_to_zone: bool) -> Indices:
         x, y = compute_centres(rows + TOLERANCE_PIXELS / np.pi, columns + TOLERANCE_PIXELS, geobox)
         shapely.prepare(part)
         indices = indices[shapely.contains_xy(part, x, y).ravel()]
-        x, y = compute_centres(*np.divmod(indices, geobox.width), geobox)
+        x, y = compute_centres(indices // geobox.width, indices % geobox.width, geobox)
     if clip_to_zone and len(indices):
         degrees = get_transformer(f"EPSG:{geobox.epsg}", WGS84).transform(x, y)
         indices = indices[find_zones(*np.round(degrees, 11)) == geobox.epsg]  # Without round-trip error.

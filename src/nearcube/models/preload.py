@@ -9,11 +9,10 @@ import xarray
 
 from nearcube.raster.dataset import load_kernels
 
-# None of these may keep a descriptor open, because a runner closes all that it inherits. pyproj does.
 _MODULES_BY_KIND = {
     "sklearn": ("joblib", "sklearn.ensemble", "sklearn.pipeline", "sklearn.impute"),
     "onnx": ("onnxruntime",),
-    "sample": ("pyarrow.parquet", "shapely", "nearcube.spec.request"),
+    "sample": ("nearcube.models.sample",),
 }
 
 

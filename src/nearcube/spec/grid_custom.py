@@ -18,7 +18,7 @@ from nearcube.spec.grid_layout import (
     get_group_side,
 )
 from nearcube.spec.grid_zones import find_zones
-from nearcube.spec.region import Indices, Region, get_crs, load_region, project_region
+from nearcube.spec.region import Indices, Region, get_crs, load_region, project_region, project_vertices
 from nearcube.spec.region_forms import WGS84, FeatureCollection
 from nearcube.spec.request_sections import GridOptions
 from nearcube.spec.request_values import normalize_crs
@@ -128,7 +128,8 @@ def _group_cells(epsg: int, geoboxes: list[GeoBox], ids: list[str | None]) -> It
                 if (cell_id := ids[index]) is not None
             )
             if cells:
-                yield CellGroup(f"{epsg}_{digest_value([geoboxes[index] for index in members])[:32]}", cells)
+                digest = digest_value([geoboxes[index] for index in members])[:32]
+                yield CellGroup(f"{epsg}_{digest}_{start}", cells)
 
 
 def select_custom_groups(
@@ -148,7 +149,7 @@ def select_custom_groups(
     groups: list[CellGroup] = []
     for epsg in np.unique(epsg_codes).tolist():
         members = outlines.select_parts(epsg_codes[outlines.feature_indices] == epsg)
-        projected = project_region(members, f"EPSG:{epsg}")
+        projected = project_vertices(members, f"EPSG:{epsg}")
         feature_indices = np.unique(projected.feature_indices).tolist()
         geoboxes = _create_geoboxes(projected, epsg, grid.resolution)
         selected = set(feature_indices)

@@ -19,8 +19,8 @@ def get_central_meridian(epsg: int) -> float | None:
 
 
 def find_zones(longitudes: NDArray[np.float64], latitudes: NDArray[np.float64]) -> Indices:
-    """Return the EPSG code of the UTM zone of each point."""
-    zones: Indices = np.where(latitudes < 0, 32701, 32601) + ((longitudes + 180) // 6 % 60).astype(np.int64)
+    """Return the EPSG code of the UTM zone of each point. A zone contains its west and north edges."""
+    zones: Indices = np.where(latitudes <= 0, 32701, 32601) + ((longitudes + 180) // 6 % 60).astype(np.int64)
     return zones
 
 

@@ -78,16 +78,19 @@ def _iterate_parts(geometry: Any) -> Iterator[Any]:
     for member in filter(None, geometry["coordinates"] if is_multipart else [geometry["coordinates"]]):
         if geometry_type.endswith("Point"):
             yield shapely.points(_convert_positions([member])[0])
-        elif len(member[0]) >= 3:
-            rings = [shapely.linearrings(_convert_positions(ring)) for ring in member if len(ring) >= 3]
-            yield shapely.polygons(rings[0], rings[1:] or None)
+        elif len(member[0]):
+            shell, *holes = map(_convert_positions, filter(None, member))
+            if len(shell) >= 3:
+                yield shapely.polygons(
+                    shell, [shapely.linearrings(hole) for hole in holes if len(hole) >= 3] or None
+                )
 
 
 def _convert_positions(positions: Any) -> NDArray[np.float64]:
     # Adding zero turns -0.0 into 0.0, which matters to the digest.
     coordinates = np.array([(position[0], position[1]) for position in positions], dtype=np.float64) + 0.0
     if coordinates.ndim != 2 or not np.abs(coordinates).max() <= _MAX_COORDINATE:
-        raise ValueError(f"coordinates must be numbers of magnitude below {_MAX_COORDINATE:g}")
+        raise InvalidRequestError(f"coordinates must be numbers of magnitude below {_MAX_COORDINATE:g}")
     return coordinates
 
 
@@ -197,6 +200,13 @@ def project_region(region: Region, crs: str) -> Region:
         geometries = region.parts.copy()
         geometries[is_long] = shapely.segmentize(geometries[is_long], segment_length)
         region = explode_geometries(geometries, region)
+    return project_vertices(region, crs)
+
+
+def project_vertices(region: Region, crs: str) -> Region:
+    """Return `region` in `crs`, with straight edges between its transformed vertices."""
+    if region.crs == crs:
+        return region
     transformer = get_transformer(region.crs, crs)
 
     def transform_coordinates(x: NDArray[np.float64], y: NDArray[np.float64]) -> Any:

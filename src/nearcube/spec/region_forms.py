@@ -4,6 +4,7 @@ import os
 from collections.abc import Mapping
 from typing import Annotated, Any, Literal, Self
 
+import msgspec
 from pydantic import BeforeValidator, Discriminator, Field, Tag, WithJsonSchema, model_validator
 
 from nearcube.errors import InvalidRequestError
@@ -76,11 +77,19 @@ class FeatureCollection(Section):
         return list(range(len(ids))) if None in ids else ids
 
 
+def _convert_scalar(value: Any) -> Any:
+    if hasattr(value, "isoformat"):
+        return value.isoformat()
+    return value.tolist() if hasattr(value, "tolist") else str(value)
+
+
 def normalize_geojson(value: Any) -> Any:
     """Convert any GeoJSON object, Shapely geometry or GeoDataFrame to the fields of a FeatureCollection."""
     if isinstance(value, FeatureCollection):
         return value
-    document = getattr(value, "__geo_interface__", value)
+    document = value
+    if hasattr(type(value), "__geo_interface__"):  # Properties may be NumPy or pandas scalars.
+        document = msgspec.to_builtins(value.__geo_interface__, enc_hook=_convert_scalar, str_keys=True)
     if not isinstance(document, Mapping) or "type" not in document:
         raise ValueError("expected a GeoJSON object with a 'type' member")
     crs = getattr(value, "crs", None) or document.get("crs") or WGS84

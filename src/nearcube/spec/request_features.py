@@ -44,11 +44,22 @@ def resolve_features(names: Sequence[str], recipe: Recipe, time_labels: Sequence
             time_index = time_indices.get(match[2])
         else:
             raise InvalidRequestError(
-                f"feature {name!r} is not one of the {len(time_labels)} time steps from {recipe.start} "
+                f"feature {name!r} is not a time step from {recipe.start} "
                 f"to {recipe.end}; use the start date and the composite period of the training samples"
             )
         features.append(Feature(name, bands[match[1].lower()], time_index))
     return features
+
+
+def check_features(names: Sequence[str], recipe: Recipe) -> None:
+    """Refuse, before any cube exists, features with an unknown band or a date outside the request's."""
+    first_label, last_label = str(recipe.start.replace(day=1)), str(recipe.end)
+    for name in names:
+        match = _FEATURE_NAME.fullmatch(name)
+        if match and match[3] and all(band.name.lower() != name.lower() for band in recipe.bands):
+            name = match[1]  # The number of time steps may depend on the cell.
+        is_in_range = match and match[2] and first_label <= match[2] <= last_label
+        resolve_features([name], recipe, [match[2]] if match and is_in_range else [])
 
 
 def _is_requested_day(label: str, recipe: Recipe) -> bool:
