@@ -13,6 +13,8 @@ from nearcube.errors import InvalidRequestError, NearcubeError
 COMMAND_MODULES = {
     "build": ("plan", "submit", "prefetch", "retry", "schema"),
     "jobs": ("jobs", "status", "wait", "cells", "fetch-plan", "cancel", "delete"),
+    "results": ("download", "export", "sample", "pin"),
+    "demo": ("demo",),
     "maintenance": ("verify", "gc"),
 }
 # Modules of this package whose `app` is the command group of the same name.

@@ -13,9 +13,7 @@ from nearcube.client.job import Job
 from nearcube.spec.results import JobStatus, PlanSummary
 
 if TYPE_CHECKING:
-    from nearcube.spec.request import Request
-
-    RequestInput = str | os.PathLike[str] | Request | dict[str, Any]
+    from nearcube.client.request_files import RequestInput
 
 _SCAN_TIMEOUT = 86_400.0  # Seconds, for calls that search the archive or read the whole store.
 
@@ -66,11 +64,15 @@ class Client:
     ) -> Job:
         """Start a job that extracts the request's features at the points or polygons in the file `labels`.
 
-        The request's model is ignored. `Job.export` to a `.parquet` file collects the table, which has the
+        The labels replace the request's region and model. `Job.export` collects the table, which has the
         label `columns` (by default, all) and takes its field ids from `id_column`.
         """
         sample = {"labels": os.path.abspath(labels), "id_column": id_column, "columns": columns}
-        return self._start_job("/v1/jobs", request, {"model": None, "sample": sample})
+        return self._start_job(
+            "/v1/jobs",
+            request,
+            {"model": None, "region": None, "cells": None, "trial": None, "sample": sample},
+        )
 
     def get_job(self, job_id: str) -> Job:
         """Return a handle on the job `job_id`, without contacting the cluster."""

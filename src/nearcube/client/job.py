@@ -104,9 +104,14 @@ class Job:
 
     def get_cells(self) -> geopandas.GeoDataFrame:
         """Return the state and the footprint (EPSG:4326) of each cell."""
+        import geopandas
+
         from nearcube.exports.cell_table import create_cell_table
 
-        return create_cell_table(self.list_cells())
+        table = create_cell_table(self.list_cells()).to_pandas()
+        return geopandas.GeoDataFrame(
+            table, geometry=geopandas.GeoSeries.from_wkb(table["geometry"], crs=4326)
+        )
 
     def get_fetch_plan(self) -> FetchPlan:
         """Return the imagery that the failed cells lack."""
@@ -148,15 +153,17 @@ class Job:
 
         `options` are the keyword arguments of `nearcube.client.export_options.create_export_spec`.
         """
-        from nearcube.client.export import save_export
+        from nearcube.client.export import ExportSummary, save_export
         from nearcube.client.export_options import create_export_spec
 
         spec = create_export_spec(self.id, Path(path), **options)
+        cells = self.get_status().cells
         status = self.connection.call("POST", "/v1/exports", spec, JobStatus)
         export_job = Job(self.connection, status.job_id)
         status = export_job.wait(progress=progress)
         with closing(ProgressLine(progress)) as line:
-            return save_export(export_job._locator, status, Path(path), line)
+            byte_count = save_export(export_job._locator, status, Path(path), line)
+        return ExportSummary(self.id, export_job.id, str(path), byte_count, cells.total - cells.done)
 
     @cached_property
     def _locator(self) -> ArtifactLocator:

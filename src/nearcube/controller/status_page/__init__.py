@@ -3,29 +3,28 @@
 from importlib.resources import files
 
 from aiohttp import web
-from aiohttp.typedefs import Handler
 
-from nearcube.service.server import allow_anonymous
-
-_CONTENT_TYPES = {"html": "text/html", "js": "text/javascript", "css": "text/css"}
+_STATIC_FILES = {
+    "/": ("index.html", "text/html"),
+    "/static/page.js": ("page.js", "text/javascript"),
+    "/static/map.js": ("map.js", "text/javascript"),
+    "/static/style.css": ("style.css", "text/css"),
+}
 _HEADERS = {
-    "Content-Security-Policy": "default-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'",
+    "Content-Security-Policy": "default-src 'self'; img-src data:; frame-ancestors 'none'",
     "X-Content-Type-Options": "nosniff",
-    "Referrer-Policy": "no-referrer",
     "Cache-Control": "no-cache",
 }
 
+PUBLIC_ROUTES = frozenset(_STATIC_FILES)
+
 
 def add_routes(app: web.Application) -> None:
-    """Serve the page at `/`, and its scripts and style sheet under `/static/`."""
-    for file in (files(__name__) / "static").iterdir():
-        path = "/" if file.name == "index.html" else f"/static/{file.name}"
-        content_type = _CONTENT_TYPES[file.name.rpartition(".")[2]]
-        app.router.add_get(path, allow_anonymous(_create_handler(file.read_bytes(), content_type)))
+    """Serve the page at `/`. A browser sends no token for `PUBLIC_ROUTES`, so `app` must not require one."""
+    app.add_routes(web.get(path, _get_static_file) for path in _STATIC_FILES)
 
 
-def _create_handler(body: bytes, content_type: str) -> Handler:
-    async def serve_file(request: web.Request) -> web.Response:
-        return web.Response(body=body, content_type=content_type, charset="utf-8", headers=_HEADERS)
-
-    return serve_file
+async def _get_static_file(request: web.Request) -> web.Response:
+    name, content_type = _STATIC_FILES[request.path]
+    body = (files(__name__) / "static" / name).read_bytes()
+    return web.Response(body=body, content_type=content_type, charset="utf-8", headers=_HEADERS)

@@ -1,0 +1,171 @@
+"""A Cloud Optimized GeoTIFF writer whose time and memory depend on the tiles with data, not on the extent."""
+
+import struct
+import tempfile
+from collections.abc import Callable, Collection
+from dataclasses import dataclass
+from pathlib import Path
+from typing import IO, Any
+from xml.etree import ElementTree
+from xml.sax.saxutils import escape
+
+import imagecodecs
+import numpy as np
+import pyproj
+from numpy.typing import NDArray
+
+from nearcube.spec.cells import GeoBox
+
+TILE_SIZE = 512
+TileIndex = tuple[int, int]  # Row, column.
+Tile = NDArray[Any]  # (TILE_SIZE, TILE_SIZE, layer).
+
+_DEFLATE_LEVEL = 3
+_FIELD_TYPES = {"|S1": 2, "<u2": 3, "<u4": 4, "<f8": 12, "<u8": 16}
+_SAMPLE_FORMATS = {"u": 1, "i": 2, "f": 3}
+_LAYOUT = (
+    b"LAYOUT=IFDS_BEFORE_DATA\nBLOCK_ORDER=ROW_MAJOR\nBLOCK_LEADER=SIZE_AS_UINT4\n"
+    b"BLOCK_TRAILER=LAST_4_BYTES_REPEATED\nKNOWN_INCOMPATIBLE_EDITION=NO\n "
+)
+_STRUCTURAL_METADATA = b"GDAL_STRUCTURAL_METADATA_SIZE=%06d bytes\n%s" % (len(_LAYOUT), _LAYOUT)
+_FIRST_IFD_OFFSET = 200
+
+
+@dataclass(frozen=True)
+class RasterProfile:
+    """Georeferencing, value type and metadata of a raster."""
+
+    geobox: GeoBox
+    dtype: np.dtype[Any]
+    nodata: float
+    layer_names: tuple[str | None, ...]
+    tags: dict[str, str]
+    colors: dict[int, tuple[int, ...]]  # RGB by pixel value; requires one layer of uint8 or uint16.
+
+    def create_tile(self) -> Tile:
+        """Return a tile of nodata."""
+        return np.full((TILE_SIZE, TILE_SIZE, len(self.layer_names)), self.nodata, self.dtype)
+
+
+class _Level:
+    """One resolution of the pyramid."""
+
+    def __init__(self, geobox: GeoBox, depth: int, tile_indices: Collection[TileIndex]) -> None:
+        self.depth = depth
+        self.width, self.height = -(-geobox.width >> depth), -(-geobox.height >> depth)
+        self.candidates = {(row >> depth, column >> depth) for row, column in tile_indices}
+        self.offsets = np.zeros((-(-self.height // TILE_SIZE), -(-self.width // TILE_SIZE)), "<u8")
+        self.sizes = np.zeros(self.offsets.shape, "<u4")
+        self.spool_offsets: dict[TileIndex, int] = {}
+
+
+def write_sparse_cog(
+    path: Path,
+    profile: RasterProfile,
+    tile_indices: Collection[TileIndex],
+    render_tile: Callable[[TileIndex], Tile | None],
+) -> None:
+    """Write a BigTIFF with nearest-neighbour overviews. Tiles that are not rendered take no space.
+
+    `render_tile` is called once for each of `tile_indices`, in Z-order, and may return None.
+    """
+    levels = [_Level(profile.geobox, 0, tile_indices)]
+    while levels[-1].sizes.size > 1:
+        levels.append(_Level(profile.geobox, len(levels), tile_indices))
+
+    def build_tile(level: _Level, index: TileIndex, spool: IO[bytes]) -> Tile | None:
+        if index not in level.candidates:
+            return None
+        tile = None if level.depth else render_tile(index)
+        half = TILE_SIZE // 2
+        for row, column in np.ndindex(2, 2) if level.depth else ():
+            child = build_tile(levels[level.depth - 1], (2 * index[0] + row, 2 * index[1] + column), spool)
+            if child is not None:
+                tile = profile.create_tile() if tile is None else tile
+                tile[row * half :, column * half :][:half, :half] = child[::2, ::2]
+        if tile is not None:
+            level.spool_offsets[index] = spool.tell()
+            level.sizes[index] = spool.write(imagecodecs.deflate_encode(tile, level=_DEFLATE_LEVEL))
+        return tile
+
+    with tempfile.TemporaryFile(dir=path.parent) as spool, path.open("wb") as output:
+        build_tile(levels[-1], (0, 0), spool)
+        output.seek(len(_encode_header(profile, levels)))
+        for level in reversed(levels):
+            for index, spool_offset in sorted(level.spool_offsets.items()):
+                spool.seek(spool_offset)
+                data = spool.read(level.sizes[index])
+                output.write(struct.pack("<I", len(data)))
+                level.offsets[index] = output.tell()
+                output.write(data + data[-4:])
+        output.seek(0)
+        output.write(_encode_header(profile, levels))
+
+
+def _encode_header(profile: RasterProfile, levels: list[_Level]) -> bytes:
+    """Encode every IFD, followed by the values that do not fit in an IFD entry."""
+    directories = [_create_fields(profile, level) for level in levels]
+    values_offset = _FIRST_IFD_OFFSET + sum(16 + 20 * len(fields) for fields in directories)
+    header = struct.pack("<2sHHHQ", b"II", 43, 8, 0, _FIRST_IFD_OFFSET) + _STRUCTURAL_METADATA
+    header = header.ljust(_FIRST_IFD_OFFSET, b"\0")
+    values = bytearray()
+    for fields in directories:
+        header += struct.pack("<Q", len(fields))
+        for tag in sorted(fields):
+            data = fields[tag].tobytes()
+            if len(data) > 8:
+                offset = values_offset + len(values)
+                values += data + bytes(len(data) % 2)
+                data = struct.pack("<Q", offset)
+            header += struct.pack("<HHQ8s", tag, _FIELD_TYPES[fields[tag].dtype.str], fields[tag].size, data)
+        header += struct.pack("<Q", 0 if fields is directories[-1] else len(header) + 8)
+    return header + values
+
+
+def _create_fields(profile: RasterProfile, level: _Level) -> dict[int, NDArray[Any]]:
+    layer_count = len(profile.layer_names)
+    fields: dict[int, NDArray[Any]] = {
+        254: np.array([level.depth > 0], "<u4"),  # NewSubfileType: reduced resolution.
+        256: np.array([level.width], "<u4"),  # ImageWidth.
+        257: np.array([level.height], "<u4"),  # ImageLength.
+        258: np.full(layer_count, 8 * profile.dtype.itemsize, "<u2"),  # BitsPerSample.
+        259: np.array([8], "<u2"),  # Compression: Deflate.
+        262: np.array([3 if profile.colors else 1], "<u2"),  # PhotometricInterpretation: palette or grey.
+        277: np.array([layer_count], "<u2"),  # SamplesPerPixel.
+        284: np.array([1], "<u2"),  # PlanarConfiguration: interleaved.
+        322: np.array([TILE_SIZE], "<u2"),  # TileWidth.
+        323: np.array([TILE_SIZE], "<u2"),  # TileLength.
+        324: level.offsets,  # TileOffsets.
+        325: level.sizes,  # TileByteCounts.
+        339: np.full(layer_count, _SAMPLE_FORMATS[profile.dtype.kind], "<u2"),  # SampleFormat.
+        42113: _encode_text(str(profile.nodata)),  # GDAL_NODATA.
+    }
+    if layer_count > 1:
+        fields[338] = np.zeros(layer_count - 1, "<u2")  # ExtraSamples.
+    if profile.colors:
+        fields[320] = np.zeros((3, 256**profile.dtype.itemsize), "<u2")  # ColorMap.
+        fields[320][:, list(profile.colors)] = 257 * np.array(list(profile.colors.values())).T
+    return fields if level.depth else fields | _create_geotiff_fields(profile)
+
+
+def _create_geotiff_fields(profile: RasterProfile) -> dict[int, NDArray[Any]]:
+    geobox = profile.geobox
+    model_type, crs_key = (2, 2048) if pyproj.CRS.from_epsg(geobox.epsg).is_geographic else (1, 3072)
+    geo_keys = [(1, 1, 0, 3), (1024, 0, 1, model_type), (1025, 0, 1, 1), (crs_key, 0, 1, geobox.epsg)]
+    metadata = ElementTree.Element("GDALMetadata")
+    for name, text in profile.tags.items():
+        ElementTree.SubElement(metadata, "Item", name=name).text = escape(text)
+    for index, layer_name in enumerate(profile.layer_names):
+        if layer_name:
+            attributes = {"name": "DESCRIPTION", "sample": str(index), "role": "description"}
+            ElementTree.SubElement(metadata, "Item", attributes).text = escape(layer_name)
+    return {
+        33550: np.array([geobox.resolution, geobox.resolution, 0], "<f8"),  # ModelPixelScale.
+        33922: np.array([0, 0, 0, geobox.left, geobox.top, 0], "<f8"),  # ModelTiepoint.
+        34735: np.array(geo_keys, "<u2"),  # GeoKeyDirectory.
+        42112: _encode_text(ElementTree.tostring(metadata, "unicode")),  # GDAL_METADATA, escaped twice.
+    }
+
+
+def _encode_text(text: str) -> NDArray[Any]:
+    return np.frombuffer(text.encode() + b"\0", "S1")
