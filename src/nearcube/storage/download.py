@@ -2,11 +2,13 @@
 
 import logging
 from collections.abc import Sequence
+from contextlib import closing
 
 from nearcube.errors import OutOfSpaceError, UnavailableError
 from nearcube.service.failpoints import check_failpoint
 from nearcube.spec.results import ObjectLocation
 from nearcube.storage import metrics
+from nearcube.storage.block_writer import BlockWriter
 from nearcube.storage.context import StorageContext
 from nearcube.storage.object_file import encode_footer
 from nearcube.storage.protocol import Receipt
@@ -48,7 +50,7 @@ def _store_copies(context: StorageContext, locations: Sequence[ObjectLocation]) 
             copy = Copy(streamed.location.id, streamed.location.attempt)
             with store.disk.reserve(streamed.location.size), store.create_staging_paths(1) as [path]:
                 try:
-                    _write_object(streamed, path)
+                    _write_object(streamed, path, is_direct=True)  # Nothing reads a replica soon.
                 except UnavailableError as error:
                     logger.warning("Cannot copy an object: %s", error)
                     continue
@@ -64,11 +66,12 @@ def _store_copies(context: StorageContext, locations: Sequence[ObjectLocation]) 
     return copies
 
 
-def _write_object(streamed: StreamedObject, path: str) -> None:
-    with open(path, "xb", buffering=1 << 16) as file:
+def _write_object(streamed: StreamedObject, path: str, is_direct: bool = False) -> None:
+    with closing(BlockWriter(path, is_direct)) as file:
         for part in streamed.parts:
             file.write(part.data)
         file.write(
             streamed.marker_data + encode_footer(len(streamed.marker_data), streamed.location.marker_digest)
         )
+        file.finish()
     metrics.RECEIVED_BYTES.inc(streamed.location.size)

@@ -10,6 +10,7 @@ import xxhash
 
 from nearcube.spec.encoding import digest_bytes, encode
 from nearcube.spec.records import ObjectRecord
+from nearcube.storage.block_writer import BlockWriter
 from nearcube.storage.marker import (
     FORMAT_VERSION,
     CorruptObjectError,
@@ -39,7 +40,7 @@ class ObjectWriter:
     """Writes a new object file. The object store makes the finished file durable."""
 
     def __init__(self, path: str | os.PathLike[str]) -> None:
-        self._file = open(path, "xb", buffering=1 << 16)  # noqa: SIM115
+        self._file = BlockWriter(path)
         self._files: dict[str, list[Extent]] = {}
         self._size = 0
 
@@ -62,7 +63,7 @@ class ObjectWriter:
         marker_data = encode(Marker(FORMAT_VERSION, header, self._files))
         marker_digest = digest_bytes(marker_data)
         self._size += self._file.write(marker_data + encode_footer(len(marker_data), marker_digest))
-        self.close()
+        self._file.finish()
         return create_record(header, marker_digest, self._size)
 
     def close(self) -> None:

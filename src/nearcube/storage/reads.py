@@ -1,7 +1,7 @@
 """The endpoints that read objects. An extent is verified before its first byte is sent."""
 
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from aiohttp import web
 
@@ -62,7 +62,7 @@ class ObjectReads:
                 self._checker.report_suspect(Copy(item.id, item.attempt))
         response = web.StreamResponse()
         response.content_length = len(items) * protocol.MARKER_SIZE.size + sum(sizes)
-        return await _send_parts(request, response, self._iterate_objects(items, sizes))
+        return await _send_parts(request, response, _stop_at_damage(self._iterate_objects(items, sizes)))
 
     def _measure_item(self, item: protocol.StreamItem) -> int:
         return max((self._store.get_size(Copy(item.id, item.attempt)) or 0) - FOOTER_BYTES - item.offset, 0)
@@ -99,6 +99,12 @@ def _get_copy(request: web.Request) -> Copy:
     return Copy(request.match_info["id"], request.match_info["attempt"])
 
 
+def _stop_at_damage(parts: Iterator[bytes]) -> Iterator[bytes]:
+    """End exactly at the damage, so that the client attributes the short body to the right object."""
+    with suppress(NotFoundError):
+        yield from parts
+
+
 def _read_block(parts: Iterator[bytes]) -> bytes:
     block, size = [], 0
     for part in parts:
@@ -112,11 +118,14 @@ def _read_block(parts: Iterator[bytes]) -> bytes:
 async def _send_parts(
     request: web.Request, response: web.StreamResponse, parts: Iterator[bytes]
 ) -> web.StreamResponse:
-    # Damage in the first block gives an error status; later, the middleware breaks the connection.
-    block = await READ_THREADS.run(_read_block, parts)
+    block = await READ_THREADS.run(_read_block, parts)  # Before the headers, so that an error has a status.
     await response.prepare(request)
+    sent_bytes = 0
     while block:
         await response.write(block)
-        metrics.SENT_BYTES.inc(len(block))
+        sent_bytes += len(block)
         block = await READ_THREADS.run(_read_block, parts) if len(block) >= _BLOCK_BYTES else b""
+    metrics.SENT_BYTES.inc(sent_bytes)
+    if sent_bytes != response.content_length:
+        response.force_close()
     return response

@@ -20,6 +20,7 @@ from nearcube.storage.marker import CorruptObjectError
 from nearcube.storage.object_file import ObjectReader, create_record
 from nearcube.storage.threads import DISK_THREADS
 
+_OBJECT_DIRECTORY = "objects"
 _PREFIX_LENGTH = 3  # 4,096 directories: with 2 million objects, a lookup by id lists 500 names.
 _FILE_NAME = re.compile(r"([0-9a-f]{64})\.([0-9a-z]{1,32})")
 
@@ -36,6 +37,14 @@ def create_attempt() -> str:
     return secrets.token_hex(6)
 
 
+def get_copy_path(data_directory: str | Path, object_id: str, attempt: str) -> str:
+    """Return the path of a copy on the node of `data_directory`. The ids may come from a request."""
+    name = f"{object_id}.{attempt}"
+    if not _FILE_NAME.fullmatch(name):
+        raise InvalidRequestError(f"invalid object id {object_id!r} or attempt {attempt!r}")
+    return f"{data_directory}/{_OBJECT_DIRECTORY}/{name[:_PREFIX_LENGTH]}/{name}"
+
+
 class ObjectStore:
     """Installs, lists, verifies and deletes copies. The methods block and are thread-safe."""
 
@@ -43,7 +52,8 @@ class ObjectStore:
         """Open the store. The caller has the directory's lock, so every staged file is a leftover."""
         self.disk = disk
         self._staging_directory = data_directory / "staging"
-        self._directory = str(data_directory / "objects")
+        self._data_directory = str(data_directory)
+        self._directory = str(data_directory / _OBJECT_DIRECTORY)
         self._lock = threading.Lock()
         self._condemned: set[Copy] = set()
         self._pin_counts: Counter[str] = Counter()
@@ -53,11 +63,8 @@ class ObjectStore:
         create_private_directory(Path(self._directory))
 
     def get_path(self, copy: Copy) -> str:
-        """Return the path of `copy`, whose fields may come from a request."""
-        name = f"{copy.id}.{copy.attempt}"
-        if not _FILE_NAME.fullmatch(name):
-            raise InvalidRequestError(f"invalid object id {copy.id!r} or attempt {copy.attempt!r}")
-        return f"{self._directory}/{name[:_PREFIX_LENGTH]}/{name}"
+        """Return the path of `copy`."""
+        return get_copy_path(self._data_directory, *copy)
 
     @contextmanager
     def create_staging_paths(self, count: int) -> Iterator[list[str]]:
@@ -103,6 +110,12 @@ class ObjectStore:
         if directory not in self._durable_directories:
             sync_directory(self._directory)
             self._durable_directories.add(directory)
+
+    def release_page_cache(self, copy: Copy) -> None:
+        """Free the cached pages of `copy`, so that the next object reuses them and tiles stay cached."""
+        if hasattr(os, "posix_fadvise"):
+            with suppress(FileNotFoundError), open(self.get_path(copy), "rb", buffering=0) as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     def get_size(self, copy: Copy) -> int | None:
         """Return the size of `copy`, or None if it is absent."""

@@ -22,6 +22,7 @@ from nearcube.worker.tasks import Task, TaskFailedError, TilesRequiredError
 
 logger = logging.getLogger(__name__)
 
+_MAX_CACHED_BYTES = 4 << 20  # Larger objects leave the page cache once the model and the peer have read them.
 _MAX_MESSAGE_LENGTH = 16_000  # A unit's report must fit into one catalog transaction.
 
 
@@ -71,6 +72,9 @@ class ArtifactProducer:
         with metrics.TASK_SECONDS.labels(task.header.kind).time():
             record = await self._production.pool.run_task(task)
         check_failpoint("commit.staged")
+        if record.size > _MAX_CACHED_BYTES:
+            copy = Copy(task.header.id, record.attempt)
+            self._resources.callback(DISK_THREADS.start, self._store.release_page_cache, copy)
         self.saves.append(asyncio.create_task(self._save_object(task, record, reservation)))
 
     async def _save_object(self, task: Task, record: ObjectRecord, reservation: Reservation) -> None:

@@ -194,7 +194,7 @@ class BuildRun:
             raise
 
     async def _check_input(self, copy: Copy, path: str) -> None:
-        """After a failed task, raise `UnavailableError` if the cause is damage to the stored copy that it read."""
+        """After a failed task, raise `UnavailableError` if the stored copy that it read is damaged."""
         if path == self._store.get_path(copy) and not await self._production.objects.checker.check_copy(copy):
             raise UnavailableError(f"this node's copy of cube {copy.id} was damaged")
 

@@ -8,7 +8,7 @@ from nearcube.spec.units import BuildCell
 
 
 def estimate_value_count(cell: BuildCell, recipe: Recipe, scene_times: Sequence[float]) -> int:
-    """Return time steps x bands x pixels. `scene_times` has the acquisition time of each scene of the unit."""
+    """Return time steps x bands x pixels. `scene_times` has the time of each scene of the unit."""
     if recipe.composite is None:
         longitude = cell.cell.longitude
         step_count = len({compute_solar_day(scene_times[index], longitude) for index in cell.scene_indices})
