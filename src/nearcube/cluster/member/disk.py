@@ -69,7 +69,8 @@ class MemberDisk:
             return 0  # As on an empty disk: the other members hold the same promise.
         if member_file.version > LAYOUT_VERSION:
             raise NearcubeError(
-                f"{self.root} has layout version {member_file.version}; this release reads up to {LAYOUT_VERSION}"
+                f"{self.root} has layout version {member_file.version};"
+                f" this release reads up to {LAYOUT_VERSION}"
             )
         return member_file.generation
 
