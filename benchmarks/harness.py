@@ -1,6 +1,7 @@
 """What the benchmarks share: options, a measured cluster, answer checks and the report."""
 
 import argparse
+import dataclasses
 import json
 import os
 import random
@@ -57,6 +58,10 @@ def create_scratch_directory(options):
     """Yield a directory that is deleted afterwards."""
     with tempfile.TemporaryDirectory(prefix="nearcube-benchmark-", dir=options.directory) as directory:
         yield Path(directory)
+
+
+def measure_megabytes(directory):
+    return sum(path.stat().st_size for path in directory.rglob("*") if path.is_file()) / 1e6
 
 
 def log_progress(message):
@@ -150,19 +155,24 @@ class AnswerChecker:
             self._cubes[key] = build_expected_cube(self._items, geobox, request)
         return self._cubes[key]
 
+    def check_cell(self, cell, request, cube, max_ndvi=None, *, has_clear_count=True):
+        """Raise AssertionError if `cube`, an xarray dataset, or the array `max_ndvi` is wrong."""
+        expected = self.get_expected_cube(cell.geobox, request)
+        if not has_clear_count:
+            expected = dataclasses.replace(expected, clear_count=None)
+        # Bilinear values that lie halfway between two stored units may be rounded either way.
+        differences = list_differences(cube, expected, tolerance=int(request.get("resampling") == "bilinear"))
+        assert not differences, (cell.cell_id, differences)
+        if max_ndvi is not None:
+            expected_ndvi = max_ndvi_model.compute_max_ndvi(expected.bands["B04"], expected.bands["B08"])
+            np.testing.assert_allclose(np.squeeze(max_ndvi), expected_ndvi, atol=1e-5)
+
     def check_job(self, job, request):
-        """Raise AssertionError if a sampled cube, or its maximum-NDVI prediction, is wrong."""
+        """Check a sample of the job's cubes and, if its model is the maximum NDVI, their predictions."""
+        has_max_ndvi = (request.get("model") or {}).get("path") == max_ndvi_model.__file__
         for cell in self.sample_cells([cell for cell in job.list_cells() if cell.state == "done"]):
-            expected = self.get_expected_cube(cell.geobox, request)
-            # Bilinear values that lie halfway between two stored units may be rounded either way.
-            tolerance = int(request.get("resampling") == "bilinear")
-            differences = list_differences(job.open_cube(cell.cell_id), expected, tolerance)
-            assert not differences, (cell.cell_id, differences)
-            if (request.get("model") or {}).get("path") == max_ndvi_model.__file__:
-                prediction = max_ndvi_model.compute_max_ndvi(expected.bands["B04"], expected.bands["B08"])
-                np.testing.assert_allclose(
-                    np.squeeze(job.open_prediction(cell.cell_id).values), prediction, atol=1e-5
-                )
+            max_ndvi = job.open_prediction(cell.cell_id).values if has_max_ndvi else None
+            self.check_cell(cell, request, job.open_cube(cell.cell_id), max_ndvi)
 
 
 def summarize_runs(runs):

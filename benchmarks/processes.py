@@ -44,7 +44,7 @@ class ProcessTree:
     def measure_usage(self):
         """Yield a dict that receives the tree's resource usage during the context.
 
-        `busy_core_seconds` covers everything on the pinned cores, including kernel threads and other programs.
+        `busy_core_seconds` covers the pinned cores, including kernel threads and other programs.
         """
         descendants = self._root.children(recursive=True)
         self._map_processes(

@@ -23,7 +23,7 @@ MAX_CONNECTIONS = 4
 
 
 def prefetch_two_thirds(cluster, archive, items, request, seed):
-    """Fill the store while a third of the acquisitions are hidden; return the job, its usage and their ids."""
+    """Fill the store while a third of the scenes are hidden; return the job, its usage and their ids."""
 
     def is_hidden(item):
         return (

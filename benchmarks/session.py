@@ -64,12 +64,13 @@ def compute_ratios(summary, base_summary):
     }
 
 
-def add_workload_options(parser):
+def add_workload_options(parser, *, has_products=True):
     parser.add_argument(
         "--side", type=int, default=10, help="the region is a square of this many cells across"
     )
     parser.add_argument("--dates", type=int, default=48, help="number of acquisitions, 5 days apart")
     parser.add_argument("--repeats", type=int, default=3, help="runs of each measurement")
-    parser.add_argument(
-        "--products", nargs="+", choices=PRODUCTS, default=list(PRODUCTS), help="kinds of cube"
-    )
+    if has_products:
+        parser.add_argument(
+            "--products", nargs="+", choices=PRODUCTS, default=list(PRODUCTS), help="kinds of cube"
+        )

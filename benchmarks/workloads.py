@@ -18,7 +18,7 @@ PRODUCTS = {"every_date": {}, "monthly": MONTHLY}
 CELL_WIDTH, CELL_HEIGHT = 6000, 5500  # Metres.
 START = datetime.date(2024, 1, 1)
 PIXEL_EPSG = 32632
-REFERENCE_BBOX = (8.7, 46.1, 15.3, 49.6)  # Under about 30 tiles, in UTM zones 32 and 33.
+REFERENCE_BBOX = (8.7, 46.1, 15.3, 49.6)  # 40 tiles in UTM zones 32 and 33; the region touches 34.
 
 
 class Workload(NamedTuple):
@@ -112,7 +112,7 @@ def create_reference_workload(seed, directory, scale=50, cell_count=4000):
         bbox=REFERENCE_BBOX,
         start=START,
         end=datetime.date(2025, 6, 30),
-        revisit_days=2.15,
+        revisit_days=2.45,
         resolution=10 * scale,
         tile_size=round(10980 / scale / 6) * 6,
         tile_overlap=math.ceil(984 / scale / 6) * 6,

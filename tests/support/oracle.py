@@ -186,7 +186,7 @@ def get_period_label(day, start, period):
 
 
 def fill_gaps(values, dates, max_gap):
-    """Interpolate, in place and linearly in days, over runs of at most `max_gap` steps; return their flags."""
+    """Interpolate runs of at most `max_gap` steps in place, linearly in days; return their flags."""
     is_gap = np.isnan(values)
     for before in range(len(dates)):
         for after in range(before + 2, min(before + max_gap + 2, len(dates))):
