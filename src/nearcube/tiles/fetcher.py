@@ -41,7 +41,7 @@ class Fetcher:
     async def run_unit(self, unit: FetchUnit) -> UnitReport:
         """Fill the scenes of `unit`. When the last unit of a source returns, its sockets are closed."""
         tickets = [Ticket(unit.user, unit.job_id, next(self._sequence)) for _ in unit.fills]
-        errors = []
+        errors: list[str] = []
 
         async def run_fill(fill: SceneFill, ticket: Ticket) -> FillResult:
             try:

@@ -44,7 +44,7 @@ class SceneIngest:
     def write_packs(
         self, batch_index: int, granule_ids: list[str], attachments: dict[str, bytes]
     ) -> tuple[list[WrittenPack], Failures]:
-        """Stage what each target lacks of `granule_ids`. A block that is not at hand is left out of the receipts."""
+        """Stage what each target lacks of `granule_ids`. The receipts show any absent block."""
         scene = self._scene
         packs = TargetPacks(self._work, self._blocks)
         evaluated_masks = [0 if scene.mask else group.cell_mask for group in self._work.groups]
@@ -140,7 +140,7 @@ class SceneIngest:
         return next((verdict for verdict in verdicts if verdict is not None), None)
 
     def _sample_evidence(self) -> tuple[OffsetSample, Layer, BlockSet] | None:
-        """Return the sample, the red layer and its sampled blocks; or None after requesting what is missing."""
+        """Return the sample, the red layer and its sampled blocks; or request them and return None."""
         red, mask = self._scene.offset_evidence
         mask_blocks = None
         if mask.href:
@@ -168,8 +168,8 @@ class SceneIngest:
                     return sample.is_offset_removed(self._load_blocks(layer, required))
             except OffsetUnknownError as error:
                 cause = (
-                    f"neither the item nor its pixels show whether the values include the offset of 1000 ({error});"
-                    " state it with `nearcube source add --boa-offset present|absent`"
+                    f"neither the item nor its pixels show whether the values include the offset of 1000"
+                    f" ({error}); state it with `nearcube source add --boa-offset present|absent`"
                 )
                 self._failures.update({band.id: ("offset_unknown", cause) for band in self._scene.bands})
         return verdict

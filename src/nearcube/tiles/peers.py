@@ -14,6 +14,7 @@ from nearcube.spec.records import NodeRecord
 from nearcube.spec.settings import NodeSettings
 from nearcube.storage.records import retry_unavailable
 from nearcube.tiles import messages
+from nearcube.tiles.batching import Batcher
 from nearcube.tiles.messages import Delivery, DeliveryStatus, InventoryQuery, PackListing
 from nearcube.tiles.store import TilePaths
 

@@ -7,8 +7,8 @@ from numpy.typing import NDArray
 
 Range = tuple[int, int]
 
-# A gap between two required tiles is fetched if that is faster than another request. Archives have byte quotas
-# too, so gaps may add only MAX_WASTE_FRACTION to the bytes, except for gaps that save nearly a whole request.
+# A gap between two required tiles is fetched if that is faster than another request. Archives have byte
+# quotas too, so gaps may add only MAX_WASTE_FRACTION to the bytes, unless they save nearly a whole request.
 MAX_WASTE_FRACTION = 0.2
 _CHEAP_GAP_FRACTION = 0.125  # Of the cost of a request.
 _TILE_PADDING_BYTES = 64  # A COG has a few bytes before and after each tile.

@@ -18,6 +18,7 @@ from nearcube.service.http import HttpClient
 from nearcube.spec.encoding import encode
 from nearcube.spec.scenes import Granule
 from nearcube.spec.settings import NodeSettings
+from nearcube.storage.disk import is_out_of_space
 from nearcube.storage.marker import BLOB_FILE, CorruptObjectError
 from nearcube.storage.object_file import ObjectReader
 from nearcube.storage.remote import RemoteObjects
@@ -65,7 +66,7 @@ def write_pack(path: str, parts: list[Blocks], attachments: dict[str, bytes]) ->
 
 
 class SceneBlocks:
-    """Decodes each source tile at most once. A pack or an import that cannot be read raises `UnavailableError`."""
+    """Decodes each source tile at most once. An unreadable pack or import raises `UnavailableError`."""
 
     def __init__(self, work: SceneWork) -> None:
         self._work = work
@@ -167,7 +168,7 @@ class SceneBlocks:
         return parts
 
     def decode_blocks(self, layer: Layer, required: BlockSet) -> None:
-        """Decode every fetched tile of `layer`, or the `required` tiles of an import, unless they are stored."""
+        """Decode every fetched tile of `layer`, or the `required` tiles of an import, if not stored."""
         file = self._work.files.get(layer.granule_id)
         if file is None:
             return

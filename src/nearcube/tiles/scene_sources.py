@@ -2,7 +2,6 @@
 
 import asyncio
 from contextlib import suppress
-from functools import partial
 
 from nearcube.catalog import keys
 from nearcube.errors import UnavailableError
@@ -79,7 +78,6 @@ class SceneSources:
                 headers[name.removeprefix(HEADER_ATTACHMENT)] = value
         if self._source is None:
             return
-        is_valid_raster = partial(self._context.run_task, self._ticket, 0, ingest_tasks.is_valid_raster)
         for index, granule_id in enumerate(self.archive_ids):
             path = self._context.paths.get_staged_path(f"{self._file_prefix}.{index}.source")
             self.staged_paths.append(path)
@@ -90,7 +88,7 @@ class SceneSources:
                 self._source.archive,
                 self._source.hints,
                 self._ticket,
-                is_valid_raster,
+                lambda file: self._context.run_task(self._ticket, 0, ingest_tasks.is_valid_raster, file),
             )
             if granule_id in headers:
                 fetch.restore_header(headers[granule_id])

@@ -52,7 +52,7 @@ class TileService:
         return self._store.size_bytes
 
     def evict(self, byte_count: int) -> int:
-        """Delete packs that no unit uses until `byte_count` bytes are freed; return the bytes freed. Blocks."""
+        """Delete unused packs until `byte_count` bytes are freed; return the bytes freed. Blocks."""
         freed_bytes = self._store.evict(byte_count)
         _EVICTED_BYTES.inc(freed_bytes)
         return freed_bytes
@@ -87,7 +87,7 @@ class TileService:
     async def open_tiles(self, unit: BuildUnit) -> AsyncIterator[dict[str, list[Path]]]:
         """Yield the local pack paths of `unit` by scene key, protected from eviction.
 
-        Tiles on another `tile_node` are copied first, which may raise `UnavailableError` or `OutOfSpaceError`.
+        Copying them from another `tile_node` may raise `UnavailableError` or `OutOfSpaceError`.
         """
         scene_keys = {unpack_scene(packed).key for packed in unit.scenes}
         with self._store.protect_entries([(unit.group_key, scene_key) for scene_key in scene_keys]):

@@ -1,7 +1,7 @@
 """A node's tile store: pack files with an index, evicted least recently used first.
 
-It is a cache, so nothing is fsynced. Instead nothing is trusted: opening the store compares the index with the
-files, every read verifies checksums, and an entry with one bad pack is deleted whole.
+It is a cache, so nothing is fsynced. Instead nothing is trusted: opening the store compares the index with
+the files, every read verifies checksums, and an entry with one bad pack is deleted whole.
 """
 
 import logging

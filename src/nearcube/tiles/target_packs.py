@@ -37,7 +37,7 @@ class TargetPacks:
         self._added_keys: set[LayerKey] = set()
 
     def add_layer(self, layer: Layer, parts: list[Blocks], needs: list[BlockNeeds]) -> list[int]:
-        """Distribute `parts`. Return, for each target, the cells that read a block that it will still lack."""
+        """Distribute `parts`. Return, for each target, the cells that will still lack a block."""
         self._added_keys.add(layer.key)
         loaded = create_block_set(layer, *(part.ids for part in parts))
         selections = np.zeros((len(needs), len(loaded)), bool)
