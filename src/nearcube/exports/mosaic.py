@@ -16,7 +16,7 @@ from nearcube.errors import InvalidRequestError
 from nearcube.exports import mosaic_profile
 from nearcube.exports.options import ExportOptions
 from nearcube.exports.predictions import RASTER_FILE, PredictionSpool, get_transform, sort_by_priority
-from nearcube.exports.sparse_cog import TILE_SIZE, RasterProfile, Tile, TileIndex, write_sparse_cog
+from nearcube.raster.cog import TILE_SIZE, RasterProfile, Tile, TileIndex, write_sparse_cog
 from nearcube.spec.cells import GeoBox
 from nearcube.spec.region import project_features
 from nearcube.spec.request import Request
@@ -26,7 +26,7 @@ _CELL_CACHE_BYTES = 96 << 20
 
 
 def write_mosaic(path: Path, request: Request, predictions: PredictionSpool, options: ExportOptions) -> None:
-    """Write the mosaic. A pixel is kept if its centre is inside the region or it contains a region's point."""
+    """Write the mosaic. A pixel is kept if its centre is in the region or it contains one of its points."""
     cells = sort_by_priority(predictions.select_cells(RASTER_FILE))
     if not cells:
         raise InvalidRequestError("The job has no raster predictions; export a .gpkg, .parquet or .csv file")

@@ -18,7 +18,7 @@ from nearcube.exports.predictions import (
     merge_classes,
     read_classes,
 )
-from nearcube.exports.sparse_cog import TILE_SIZE, RasterProfile
+from nearcube.raster.cog import TILE_SIZE, RasterProfile
 from nearcube.spec.cells import GeoBox
 from nearcube.spec.results import CellResult
 
@@ -92,7 +92,8 @@ def create_profile(
     """Scan the predictions for a value type and a nodata value that represent every pixel exactly."""
     with predictions.open_raster(cells[0]) as dataset:
         layer_names, declared_nodata = dataset.descriptions, dataset.nodata
-    dtypes, limits = set(), {0}
+    dtypes: set[np.dtype[Any]] = set()
+    limits: set[int] = set()
     classes: dict[int, ClassStyle] = {}
     for cell in cells:
         with predictions.open_raster(cell) as dataset:
@@ -102,9 +103,9 @@ def create_profile(
             if dtype.kind != "f":
                 values = dataset.read()
                 values = values if dataset.nodata is None else values[values != dtype.type(dataset.nodata)]
-                limits.update((int(values.min(initial=0)), int(values.max(initial=0))))
+                limits.update((int(values.min()), int(values.max())) if values.size else ())
     dtype = np.result_type(*dtypes)
-    limits.update(classes)
+    limits = limits.union(classes) or {0}
     is_paletted = (
         bool(classes)
         and dtype.kind != "f"

@@ -1,9 +1,12 @@
 """A Cloud Optimized GeoTIFF writer whose time and memory depend on the tiles with data, not on the extent."""
 
+import io
 import struct
 import tempfile
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
+from functools import lru_cache
+from itertools import product
 from pathlib import Path
 from typing import IO, Any
 from xml.etree import ElementTree
@@ -18,7 +21,7 @@ from nearcube.spec.cells import GeoBox
 
 TILE_SIZE = 512
 TileIndex = tuple[int, int]  # Row, column.
-Tile = NDArray[Any]  # (TILE_SIZE, TILE_SIZE, layer).
+Tile = NDArray[Any]  # (row, column, layer).
 
 _DEFLATE_LEVEL = 3
 _FIELD_TYPES = {"|S1": 2, "<u2": 3, "<u4": 4, "<f8": 12, "<u8": 16}
@@ -37,24 +40,26 @@ class RasterProfile:
 
     geobox: GeoBox
     dtype: np.dtype[Any]
-    nodata: float
+    nodata: float | None
     layer_names: tuple[str | None, ...]
     tags: dict[str, str]
     colors: dict[int, tuple[int, ...]]  # RGB by pixel value; requires one layer of uint8 or uint16.
+    tile_size: int = TILE_SIZE  # A multiple of 16.
 
     def create_tile(self) -> Tile:
         """Return a tile of nodata."""
-        return np.full((TILE_SIZE, TILE_SIZE, len(self.layer_names)), self.nodata, self.dtype)
+        return np.full((self.tile_size, self.tile_size, len(self.layer_names)), self.nodata or 0, self.dtype)
 
 
 class _Level:
     """One resolution of the pyramid."""
 
-    def __init__(self, geobox: GeoBox, depth: int, tile_indices: Collection[TileIndex]) -> None:
+    def __init__(self, profile: RasterProfile, depth: int, tile_indices: Collection[TileIndex]) -> None:
         self.depth = depth
+        geobox, size = profile.geobox, profile.tile_size
         self.width, self.height = -(-geobox.width >> depth), -(-geobox.height >> depth)
         self.candidates = {(row >> depth, column >> depth) for row, column in tile_indices}
-        self.offsets = np.zeros((-(-self.height // TILE_SIZE), -(-self.width // TILE_SIZE)), "<u8")
+        self.offsets = np.zeros((-(-self.height // size), -(-self.width // size)), "<u8")
         self.sizes = np.zeros(self.offsets.shape, "<u4")
         self.spool_offsets: dict[TileIndex, int] = {}
 
@@ -69,15 +74,56 @@ def write_sparse_cog(
 
     `render_tile` is called once for each of `tile_indices`, in Z-order, and may return None.
     """
-    levels = [_Level(profile.geobox, 0, tile_indices)]
+    with tempfile.TemporaryFile(dir=path.parent) as spool, path.open("wb") as output:
+        _write_cog(output, spool, profile, tile_indices, render_tile)
+
+
+def encode_cog(
+    array: NDArray[Any],
+    geobox: GeoBox,
+    nodata: float | None = None,
+    layer_names: Sequence[str] = (),
+    tags: Mapping[str, str] | None = None,
+    colors: Mapping[int, tuple[int, ...]] | None = None,
+) -> bytes:
+    """Return the (y, x) or (layer, y, x) `array` as a COG. Only one uint8 or uint16 layer gets `colors`."""
+    pixels = np.moveaxis(array.reshape(-1, geobox.height, geobox.width), 0, -1)
+    side = max(geobox.height, geobox.width)
+    tile_count = 1 << ((side - 1) // TILE_SIZE).bit_length()
+    size = -(-side // (16 * tile_count)) * 16  # Tiles fit the cell, so that little padding is compressed.
+    dtype = array.dtype.newbyteorder("<")
+    palette = dict(colors or {}) if pixels.shape[2] == 1 and dtype.name in ("uint8", "uint16") else {}
+    names = tuple(layer_names) or (None,) * pixels.shape[2]
+    profile = RasterProfile(geobox, dtype, nodata, names, dict(tags or {}), palette, size)
+
+    def render_tile(index: TileIndex) -> Tile:
+        window = pixels[index[0] * size :, index[1] * size :][:size, :size]
+        tile = profile.create_tile()
+        tile[: window.shape[0], : window.shape[1]] = window
+        return tile
+
+    output = io.BytesIO()
+    tile_indices = list(product(range(-(-geobox.height // size)), range(-(-geobox.width // size))))
+    _write_cog(output, io.BytesIO(), profile, tile_indices, render_tile)
+    return output.getvalue()
+
+
+def _write_cog(
+    output: IO[bytes],
+    spool: IO[bytes],
+    profile: RasterProfile,
+    tile_indices: Collection[TileIndex],
+    render_tile: Callable[[TileIndex], Tile | None],
+) -> None:
+    levels = [_Level(profile, 0, tile_indices)]
     while levels[-1].sizes.size > 1:
-        levels.append(_Level(profile.geobox, len(levels), tile_indices))
+        levels.append(_Level(profile, len(levels), tile_indices))
 
     def build_tile(level: _Level, index: TileIndex, spool: IO[bytes]) -> Tile | None:
         if index not in level.candidates:
             return None
         tile = None if level.depth else render_tile(index)
-        half = TILE_SIZE // 2
+        half = profile.tile_size // 2
         for row, column in np.ndindex(2, 2) if level.depth else ():
             child = build_tile(levels[level.depth - 1], (2 * index[0] + row, 2 * index[1] + column), spool)
             if child is not None:
@@ -88,18 +134,17 @@ def write_sparse_cog(
             level.sizes[index] = spool.write(imagecodecs.deflate_encode(tile, level=_DEFLATE_LEVEL))
         return tile
 
-    with tempfile.TemporaryFile(dir=path.parent) as spool, path.open("wb") as output:
-        build_tile(levels[-1], (0, 0), spool)
-        output.seek(len(_encode_header(profile, levels)))
-        for level in reversed(levels):
-            for index, spool_offset in sorted(level.spool_offsets.items()):
-                spool.seek(spool_offset)
-                data = spool.read(level.sizes[index])
-                output.write(struct.pack("<I", len(data)))
-                level.offsets[index] = output.tell()
-                output.write(data + data[-4:])
-        output.seek(0)
-        output.write(_encode_header(profile, levels))
+    build_tile(levels[-1], (0, 0), spool)
+    output.seek(len(_encode_header(profile, levels)))
+    for level in reversed(levels):
+        for index, spool_offset in sorted(level.spool_offsets.items()):
+            spool.seek(spool_offset)
+            data = spool.read(level.sizes[index])
+            output.write(struct.pack("<I", len(data)))
+            level.offsets[index] = output.tell()
+            output.write(data + data[-4:])
+    output.seek(0)
+    output.write(_encode_header(profile, levels))
 
 
 def _encode_header(profile: RasterProfile, levels: list[_Level]) -> bytes:
@@ -133,13 +178,14 @@ def _create_fields(profile: RasterProfile, level: _Level) -> dict[int, NDArray[A
         262: np.array([3 if profile.colors else 1], "<u2"),  # PhotometricInterpretation: palette or grey.
         277: np.array([layer_count], "<u2"),  # SamplesPerPixel.
         284: np.array([1], "<u2"),  # PlanarConfiguration: interleaved.
-        322: np.array([TILE_SIZE], "<u2"),  # TileWidth.
-        323: np.array([TILE_SIZE], "<u2"),  # TileLength.
+        322: np.array([profile.tile_size], "<u2"),  # TileWidth.
+        323: np.array([profile.tile_size], "<u2"),  # TileLength.
         324: level.offsets,  # TileOffsets.
         325: level.sizes,  # TileByteCounts.
         339: np.full(layer_count, _SAMPLE_FORMATS[profile.dtype.kind], "<u2"),  # SampleFormat.
-        42113: _encode_text(str(profile.nodata)),  # GDAL_NODATA.
     }
+    if profile.nodata is not None:
+        fields[42113] = _encode_text(str(profile.nodata))  # GDAL_NODATA.
     if layer_count > 1:
         fields[338] = np.zeros(layer_count - 1, "<u2")  # ExtraSamples.
     if profile.colors:
@@ -150,7 +196,7 @@ def _create_fields(profile: RasterProfile, level: _Level) -> dict[int, NDArray[A
 
 def _create_geotiff_fields(profile: RasterProfile) -> dict[int, NDArray[Any]]:
     geobox = profile.geobox
-    model_type, crs_key = (2, 2048) if pyproj.CRS.from_epsg(geobox.epsg).is_geographic else (1, 3072)
+    model_type, crs_key = (2, 2048) if _is_geographic(geobox.epsg) else (1, 3072)
     geo_keys = [(1, 1, 0, 3), (1024, 0, 1, model_type), (1025, 0, 1, 1), (crs_key, 0, 1, geobox.epsg)]
     metadata = ElementTree.Element("GDALMetadata")
     for name, text in profile.tags.items():
@@ -165,6 +211,11 @@ def _create_geotiff_fields(profile: RasterProfile) -> dict[int, NDArray[Any]]:
         34735: np.array(geo_keys, "<u2"),  # GeoKeyDirectory.
         42112: _encode_text(ElementTree.tostring(metadata, "unicode")),  # GDAL_METADATA, escaped twice.
     }
+
+
+@lru_cache(maxsize=256)
+def _is_geographic(epsg: int) -> bool:
+    return pyproj.CRS.from_epsg(epsg).is_geographic
 
 
 def _encode_text(text: str) -> NDArray[Any]:

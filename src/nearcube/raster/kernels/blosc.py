@@ -1,0 +1,160 @@
+"""Writes planes as standard Blosc frames with byte shuffle and LZ4.
+
+The only LZ4 match that is tried is the row above, 64 bytes at a time. That finds masked areas, the repeated
+rows of upsampled bands and most runs of equal high bytes; see journal/pixel-path.md.
+"""
+
+import numpy as np
+
+from nearcube.raster.kernels.jit import inline, kernel, subroutine
+from nearcube.raster.kernels.memory import Array, Pointer, get_pointer, get_row, offset_pointer
+from nearcube.raster.kernels.resampling import gather, locate_row
+from nearcube.raster.kernels.simd import (
+    LANES,
+    WIDE_LANES,
+    broadcast,
+    convert,
+    count_trailing_zeros,
+    load,
+    load_wide,
+    pack_bits,
+    reduce_or,
+    select,
+    store,
+)
+from nearcube.raster.kernels.tables import INDEX_MAP, NODATA
+
+_HEADER_BYTES = 16
+# Format version 2, LZ4 format version 1, and the flags for byte shuffle, unsplit blocks and LZ4.
+_HEADER_START = 2 | 1 << 8 | (0x01 | 0x10 | 0x20) << 16
+_MIN_MATCH = 8
+_LAST_LITERALS = 12  # LZ4 allows no match to start in the last 12 bytes.
+
+
+@inline
+def _write_length(output: Pointer, end: int, length: int) -> int:
+    if length >= 15:
+        length -= 15
+        while length >= 255:
+            output[end] = 255
+            end += 1
+            length -= 255
+        output[end] = length
+        end += 1
+    return end
+
+
+@inline
+def _write_literals(output: Pointer, end: int, literals: Pointer, count: int, match_code: int) -> int:
+    output[end] = min(count, 15) << 4 | min(match_code, 15)
+    end = _write_length(output, end + 1, count)
+    store(output, end, load_wide(literals, 0))
+    for index in range(WIDE_LANES, count, WIDE_LANES):
+        store(output, end + index, load_wide(literals, index))
+    return end + count
+
+
+@subroutine
+def _compress_block(data: Pointer, size: int, distance: int, output: Pointer) -> int:
+    limit = size - _LAST_LITERALS
+    end = literal_start = 0
+    position = distance
+    while position < limit:
+        equal = pack_bits(load_wide(data, position) == load_wide(data, position - distance))
+        starts = np.uint64(equal)
+        starts &= starts >> np.uint64(1)
+        starts &= starts >> np.uint64(2)
+        starts &= starts >> np.uint64(4)
+        if not starts:
+            position += WIDE_LANES - _MIN_MATCH + 1
+            continue
+        skipped = count_trailing_zeros(np.int64(starts))
+        match_start = position + skipped
+        if match_start + _MIN_MATCH > limit:
+            break
+        different = ~equal & (-1 << skipped)
+        while not different and position < limit:
+            position += WIDE_LANES
+            different = ~pack_bits(load_wide(data, position) == load_wide(data, position - distance))
+        position = min(position + count_trailing_zeros(different), limit)
+        match_code = position - match_start - 4
+        literals = offset_pointer(data, literal_start)
+        end = _write_literals(output, end, literals, match_start - literal_start, match_code)
+        output[end] = distance & 255
+        output[end + 1] = distance >> 8
+        end = _write_length(output, end + 2, match_code)
+        literal_start = position
+    return _write_literals(output, end, offset_pointer(data, literal_start), size - literal_start, end & 0)
+
+
+@kernel
+def encode_frames(
+    planes: Array,
+    index_map_address: int,
+    width: int,
+    block_row_count: int,
+    empty_bits: int,
+    fill_bits: int,
+    scratch: Array,
+    output: Array,
+    sizes: Array,
+) -> int:
+    """Resample each of the integer `planes` and append its frame to `output`; return the total size.
+
+    Values equal to `empty_bits` are written as `fill_bits`. A plane with no other value gets no frame, and
+    0 in `sizes`. `scratch` holds one block of `block_row_count` rows.
+    """
+    index_map = get_row(index_map_address, INDEX_MAP)
+    height, item_size, is_contiguous = index_map.row_count, planes.itemsize, index_map.is_contiguous
+    contiguous_end = index_map.stride - LANES if is_contiguous else 0
+    block_count = (height + block_row_count - 1) // block_row_count
+    shuffled = get_pointer(scratch, np.uint8)
+    empty = broadcast(empty_bits, planes)
+    total_size = 0
+    for plane in range(len(planes)):
+        source = offset_pointer(get_pointer(planes, planes), plane * planes.shape[1])
+        frame = offset_pointer(get_pointer(output, np.uint8), total_size)
+        header = get_pointer(frame, np.int32)
+        end = _HEADER_BYTES + 4 * block_count
+        has_data = empty != empty
+        for block in range(block_count):
+            row_count = min(block_row_count, height - block * block_row_count)
+            stream_size = row_count * width
+            # A row's last vector spills into the next row or byte stream, which is written later.
+            for byte in range(item_size):
+                for row in range(row_count):
+                    base, offsets = locate_row(index_map, source, block * block_row_count + row)
+                    start = byte * stream_size + row * width
+                    for column in range(0, width, LANES):
+                        values = (
+                            load(base, column)
+                            if column < contiguous_end
+                            else gather(base, load(offsets, column))
+                        )
+                        has_data |= values != empty
+                        values = select(values == empty, fill_bits, values)
+                        store(shuffled, start + column, convert(values >> 8 * byte, np.uint8))
+            raw_size = stream_size * item_size
+            payload = offset_pointer(frame, end + 4)
+            size = _compress_block(shuffled, raw_size, width, payload)
+            if size >= raw_size:
+                size = raw_size
+                for index in range(0, size, WIDE_LANES):
+                    store(payload, index, load_wide(shuffled, index))
+            header[4 + block] = end
+            get_pointer(payload, np.int32)[-1] = size
+            end += 4 + size
+        header[0] = _HEADER_START | item_size << 24
+        header[1] = height * width * item_size
+        header[2] = min(block_row_count, height) * width * item_size
+        header[3] = end
+        sizes[plane] = end if reduce_or(has_data) else 0
+        total_size += sizes[plane]
+    return total_size
+
+
+@kernel
+def decode_reflectance(stored: Array, scale: float, output: Array) -> None:
+    """Convert the int16 vector `stored` to float32 as xarray does: in float64, with NaN for nodata."""
+    for index in range(len(stored)):
+        output[index] = np.nan if stored[index] == NODATA else stored[index] * scale

@@ -1,0 +1,43 @@
+"""Decorators that compile kernels and cache their machine code on disk."""
+
+import contextlib
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar, cast
+
+import numba
+import xxhash
+
+Function = TypeVar("Function", bound=Callable[..., Any])
+
+# Kernels allocate nothing, so they run without reference counting. Without fastmath, floating-point results
+# are the same on every CPU.
+_OPTIONS = {"nogil": True, "error_model": "numpy", "no_cfunc_wrapper": True, "_nrt": False}
+_SOURCE_DIGEST = xxhash.xxh32_hexdigest(
+    b"".join(path.read_bytes() for path in sorted(Path(__file__).parent.glob("*.py")))
+)
+
+
+def kernel(function: Function) -> Function:
+    """Compile `function` at its first call from Python."""
+    # Numba notices changes to the function's own file only. The name selects the cache file.
+    function.__qualname__ += f"_{_SOURCE_DIGEST}"
+    dispatcher = numba.njit(**_OPTIONS)(function)
+    with contextlib.suppress(RuntimeError):  # No cache directory is writable.
+        dispatcher.enable_caching()
+    return cast(Function, dispatcher)
+
+
+def subroutine(function: Function) -> Function:
+    """Compile `function` for calls from kernels only."""
+    return cast(Function, numba.njit(no_cpython_wrapper=True, **_OPTIONS)(function))
+
+
+def inline(function: Function) -> Function:
+    """Compile `function` into each kernel or subroutine that calls it."""
+    return cast(Function, numba.njit(no_cpython_wrapper=True, forceinline=True, **_OPTIONS)(function))
+
+
+def intrinsic(definition: Callable[..., Any]) -> Callable[..., Any]:
+    """Define a function by `definition`, which returns a signature and a generator of LLVM IR."""
+    return cast(Callable[..., Any], numba.extending.intrinsic(definition))

@@ -1,0 +1,122 @@
+"""Conversion of decoded samples into cube values and mask states."""
+
+import numpy as np
+
+from nearcube.raster.kernels.jit import inline, subroutine
+from nearcube.raster.kernels.memory import Pointer, Row, get_pointer, get_row
+from nearcube.raster.kernels.simd import (
+    LANES,
+    Vector,
+    absolute,
+    broadcast,
+    convert,
+    load,
+    maximum,
+    minimum,
+    reinterpret,
+    select,
+    store,
+)
+from nearcube.raster.kernels.tables import FLOAT, MASK_RULE, NODATA, REJECTED, SIGNED, UNSIGNED
+
+_FLOAT32_MAX = float(np.finfo(np.float32).max)
+_FAR = 30000  # A distance in rows that exceeds every mask buffer.
+
+
+@inline
+def _load_samples(planes: Pointer, index: int, plane_size: int, plane_count: int, kind: int) -> Vector:
+    words = load(planes, index)
+    if plane_count == 1:
+        signed = convert(reinterpret(words, np.int16), np.int32)
+        return convert(select(kind == SIGNED, signed, convert(words, np.int32)), np.float64)
+    bits = convert(words, np.uint64)
+    for plane in range(1, plane_count):
+        bits |= convert(load(planes, plane * plane_size + index), np.uint64) << (16 * plane)
+    if kind == UNSIGNED:
+        return convert(bits, np.float64)
+    if plane_count == 4:
+        return (
+            reinterpret(bits, np.float64) if kind == FLOAT else convert(convert(bits, np.int64), np.float64)
+        )
+    narrow = convert(bits, np.int32)
+    return (
+        convert(reinterpret(narrow, np.float32), np.float64) if kind == FLOAT else convert(narrow, np.float64)
+    )
+
+
+@inline
+def _classify_samples(samples: Vector, has_data: Vector, rule: Row, clear_state: int) -> Vector:
+    bits = convert(minimum(maximum(samples, -(2.0**62)), 2.0**62), np.int64)
+    is_listed = samples > np.inf
+    for index in range(rule.keep_count):
+        is_listed |= samples == get_pointer(rule.keep_values, np.float64)[index]
+    has_data = (has_data | is_listed) & ((bits & rule.nodata_bits) == 0)
+    for index in range(rule.nodata_count):
+        has_data &= samples != get_pointer(rule.nodata_values, np.float64)[index]
+    is_clear = (bits & rule.reject_bits) == 0
+    if rule.keep_count >= 0:
+        is_clear &= is_listed
+    return select(has_data, select(is_clear, broadcast(clear_state, np.int16), REJECTED), NODATA)
+
+
+@subroutine
+def convert_block(
+    layer: Row,
+    planes: Pointer,
+    size: int,
+    row_count: int,
+    output: Pointer,
+    stride: int,
+    nodata: float,
+    clear_state: int,
+) -> None:
+    """Write the values or mask states of the first `row_count` rows of a block's uint16 `planes`."""
+    gain, bias, source_nodata = layer.gain, layer.bias, layer.nodata
+    plane_count, kind, mask_rule = layer.plane_count, layer.sample_kind, layer.mask_rule
+    is_shift = nodata == NODATA and gain == 1 and -32767 <= bias <= 0 and bias == int(bias)
+    has_word_nodata = 0 <= source_nodata <= 65535 and source_nodata == int(source_nodata)
+    if is_shift and has_word_nodata and plane_count == 1 and kind == UNSIGNED and not mask_rule:
+        # Sentinel-2: the result of the general case, in 16-bit arithmetic.
+        for row in range(row_count):
+            for column in range(0, size, LANES):
+                words = load(planes, row * size + column)
+                shifted = convert(minimum(words, 32767 - int(bias)) + int(bias), output)
+                store(output, row * stride + column, select(words == int(source_nodata), nodata, shifted))
+        return
+    limit = 32767.0 if nodata == NODATA else _FLOAT32_MAX
+    for row in range(row_count):
+        for column in range(0, size, LANES):
+            samples = _load_samples(planes, row * size + column, size * size, plane_count, kind)
+            has_data = absolute(select(samples == source_nodata, np.inf, samples)) < np.inf
+            if mask_rule:
+                states = _classify_samples(samples, has_data, get_row(mask_rule, MASK_RULE), clear_state)
+                values = convert(states, output)
+            else:
+                clamped = minimum(maximum(samples * gain + bias, -limit), limit)
+                values = select(has_data, convert(clamped, output), nodata)
+            store(output, row * stride + column, values)
+
+
+@subroutine
+def buffer_states(sampling: Row, states: Pointer, distances: Pointer) -> None:
+    """Reject the clear `states` of a window that lie within the buffer of a rejected one.
+
+    `distances` is scratch space of the window's size. The result is wrong within the buffer's radius of the
+    window's sides, a margin that nothing samples.
+    """
+    stride = sampling.stride
+    size = sampling.height * stride
+    for index in range(0, size, LANES):
+        above = load(distances, index - stride) + 1 if index >= stride else broadcast(_FAR, np.int16)
+        store(distances, index, select(load(states, index) == REJECTED, 0, minimum(above, _FAR)))
+    for index in range(size - stride - LANES, -1, -LANES):
+        store(distances, index, minimum(load(distances, index), load(distances, index + stride) + 1))
+    reaches = get_pointer(sampling.buffer_reaches, np.int16)
+    radius = sampling.buffer_reach_count - 1
+    for index in range(radius, size - radius, LANES):
+        slack = broadcast(1, np.int16)
+        for shift in range(radius + 1):
+            nearest = minimum(load(distances, index - shift), load(distances, index + shift))
+            slack = minimum(slack, nearest - reaches[shift])
+        current = load(states, index)
+        store(states, index, select(slack <= 0, minimum(current, REJECTED), current))
