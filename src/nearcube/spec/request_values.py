@@ -61,7 +61,11 @@ def _parse_date(value: Any) -> datetime.date:
     match = match or re.fullmatch(r"((?:19|20)\d\d)(\d\d)(\d\d)", text)
     if match is None:
         is_ambiguous = re.fullmatch(r"\d\d?[-/.]\d\d?[-/.]\d{2,4}", text)
-        cause = "has an ambiguous order of day and month" if is_ambiguous else "is not a whole calendar day"
+        cause = (
+            "has an ambiguous order of day and month"
+            if is_ambiguous
+            else "is not a numeric year, month and day"
+        )
         raise ValueError(f"date {text[:40]!r} {cause}; write it as YYYY-MM-DD")
     try:
         return datetime.date(*map(int, match.groups()))

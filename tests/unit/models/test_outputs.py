@@ -48,7 +48,8 @@ def test_raster_dtype(load_statements, cube_path, expression, dtype, nodata, val
 
 def test_dict_becomes_json(load_statements, cube_path):
     model = load_statements(
-        "return {'count': cube.B04.count(), 'mean': np.float32('nan'), 'area': {np.int64(2): np.float64(0.5)},"
+        "return {'count': cube.B04.count(), 'mean': np.float32('nan'),"
+        "'area': {np.int64(2): np.float64(0.5)},"
         "'flags': np.array([True]), 'peak': cube.time[1], 'name': np.str_('wheat')}"
     )
     expected = {

@@ -190,8 +190,8 @@ PREDICT = "def predict(cube): return {'value': 7}"
         (
             {
                 "model.py": "import helper\ndef predict(cube): return {'value': helper.WEIGHT}",
-                "helper.py": "import os\nWEIGHT = int(open(os.path.dirname(__file__) + '/data/w.txt').read())",
-                "data/w.txt": "7",
+                "helper.py": "import os\nWEIGHT = int(open(os.path.dirname(__file__) + '/data/w').read())",
+                "data/w": "7",
             },
             "predict",
         ),
