@@ -50,7 +50,7 @@ def run_demo(
         print_result({"map": image_path, "mosaic": mosaic_path, "job": status}, as_json, text)
         if keep_running:
             print_progress(
-                f"The status page is at {environment.client.connection.url}; its token is in the file below.\n"
+                f"The status page is at {environment.client.connection.url}. Its token is in this file:\n"
                 f"  export NEARCUBE_CONFIG={shlex.quote(str(environment.configuration_path))}\n"
                 f"  nearcube plan {shlex.quote(str(environment.request_path))}\n"
                 "Press Ctrl-C to stop the cluster and delete its data."

@@ -75,8 +75,8 @@ def format_plan(plan: PlanSummary) -> str:
     ]
     lines.append(f"scenes: {plan.scenes:,}")
     lines.append(
-        f"estimate: {format_bytes(plan.bytes_to_fetch)} to fetch, {format_bytes(plan.bytes_to_write)} to write, "
-        f"{format_duration(plan.expected_seconds)}"
+        f"estimate: {format_bytes(plan.bytes_to_fetch)} to fetch, "
+        f"{format_bytes(plan.bytes_to_write)} to write, {format_duration(plan.expected_seconds)}"
     )
     causes = {cell_id: ", ".join(fields) for cell_id, fields in plan.stale.items()}
     if len(causes) > _MAX_LISTED_STALE_CELLS:

@@ -20,12 +20,10 @@ def verify_objects(
 ) -> None:
     """Check stored copies against their checksums.
 
-    Damaged copies are repaired from intact ones. The exit status is 1 if an object is lost or a node was not checked.
+    Damaged copies are repaired. The exit status is 1 if an object is lost or a node was not checked.
     """
     report = Client().verify_objects(job_id)
-    lines = [
-        f"Checked {report['checked']:,} objects: {len(report['damaged'])} damaged, {len(report['lost'])} lost."
-    ]
+    lines = [f"{report['checked']:,} checked, {len(report['damaged'])} damaged, {len(report['lost'])} lost."]
     labels = {"damaged": "damaged", "lost": "lost", "unreachable_nodes": "unreachable node"}
     lines += [f"{label}: {name}" for key, label in labels.items() for name in report[key]]
     print_result(report, as_json, "\n".join(lines))

@@ -50,7 +50,7 @@ def read_configuration(path: Path) -> ClientConfiguration:
 def find_configuration(
     url: str | None = None, token: str | None = None, path: str | os.PathLike[str] | None = None
 ) -> ClientConfiguration:
-    """Resolve the configuration from the arguments, the environment and the configuration file, in that order.
+    """Resolve the configuration from the arguments, the environment and a file, in that order.
 
     An explicit `path` takes precedence over the environment. A file's token is sent only to that file's URLs.
     """

@@ -40,7 +40,7 @@ def decode_reply(data: bytes, reply_type: Any = Any) -> Any:
 
 
 class Connection:
-    """A thread-safe connection to whichever controller answers. `find_configuration` resolves the arguments."""
+    """A thread-safe connection to whichever controller answers. `find_configuration` takes the arguments."""
 
     def __init__(
         self, url: str | None = None, token: str | None = None, config: str | os.PathLike[str] | None = None

@@ -138,7 +138,7 @@ class _Transfer:
     def _group_by_node(
         self, cells: list[_StagedCell], locations: dict[str, ObjectLocation]
     ) -> list[list[tuple[ObjectLocation, _StagedCell]]]:
-        """Balance the cells over the replicas. A cell's objects share a stream, so that it completes early."""
+        """Balance the cells over the replicas. A cell's objects share a stream, so it completes early."""
         groups: dict[str, list[tuple[ObjectLocation, _StagedCell]]] = defaultdict(list)
         for cell in cells:
             url = ""

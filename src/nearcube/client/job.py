@@ -134,7 +134,7 @@ class Job:
         return open_remote_cube(self._locator, cell_id)
 
     def open_prediction(self, cell_id: str) -> Any:
-        """Return a cell's prediction: a DataArray for a raster, a dict for values, a GeoDataFrame for samples."""
+        """Return a cell's raster as a DataArray, its values as a dict, or its samples as a GeoDataFrame."""
         from nearcube.client.datasets import read_remote_prediction
 
         return read_remote_prediction(self._locator, cell_id)

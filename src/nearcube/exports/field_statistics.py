@@ -116,7 +116,7 @@ def create_field_table(predictions: PredictionSpool, options: ExportOptions) -> 
 def _split_fields(
     region: Region, field_count: int, cells: list[CellResult]
 ) -> Iterator[tuple[CellResult, Indices, Geometries, Geometries]]:
-    """Yield each cell with its fields' indices and geometries, whole and without the area of earlier cells."""
+    """Yield each cell with its fields' indices and geometries, whole and without earlier cells' area."""
     footprints = compute_geobox_footprints([cell.geobox for cell in cells])
     cell_tree = shapely.STRtree(footprints)
     geographic_region = project_region(region, WGS84)

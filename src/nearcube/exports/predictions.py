@@ -65,6 +65,7 @@ def read_classes(dataset: Any) -> list[ClassStyle]:
         if has_palette
         else {}
     )
+    names = names or {value: str(value) for value, color in colors.items() if color != "#000000"}
     return [ClassStyle(int(value), name, colors.get(int(value))) for value, name in names.items()]
 
 
@@ -72,7 +73,7 @@ def check_layer_names(cell: CellResult, dataset: Any, expected_names: tuple[str 
     """Raise InvalidRequestError unless the layers of `dataset` are those of the other cells."""
     if dataset.descriptions != expected_names:
         raise InvalidRequestError(
-            f"Cell {cell.cell_id} has the {dataset.count} layers {dataset.descriptions}, but another cell has "
+            f"Cell {cell.cell_id} has the {dataset.count} layers {dataset.descriptions}, but another has "
             f"the {len(expected_names)} layers {expected_names}, so they cannot be combined"
         )
 

@@ -27,7 +27,7 @@ _MEDIA_TYPES = {
 def write_stac(
     path: Path, manifest: Manifest, request: Request, predictions: PredictionSpool, file_name: str
 ) -> None:
-    """Write newline-delimited JSON: the collection, to be saved as `file_name`, then each done cell's item."""
+    """Write newline-delimited JSON: the collection, to be saved as `file_name`, then the cells' items."""
     cells = [cell for cell in manifest.cells if cell.state == "done"]
     if not cells:
         raise InvalidRequestError("The job has no cells that are done")
@@ -41,7 +41,7 @@ def write_stac(
         "type": "Collection",
         "stac_version": _STAC_VERSION,
         "id": f"nearcube-{manifest.identity[:16]}",
-        "description": f"Outputs of nearcube for {', '.join(request.bands)} from the source {request.source}.",
+        "description": f"nearcube outputs for {', '.join(request.bands)} from the source {request.source}.",
         "license": "other",
         "extent": {
             "spatial": {"bbox": [_compute_bbox(footprints)]},

@@ -39,7 +39,7 @@ def write_export(unit: ExportUnit, remote: RemoteObjects, output_path: Path) -> 
 
 
 def _write_tables(path: Path, unit: ExportUnit, predictions: PredictionSpool, options: ExportOptions) -> None:
-    """Write the first of the tables fields, samples and cells that applies, or all of them to a GeoPackage."""
+    """Write the fields, or else the samples, or else the cells. A GeoPackage always has the cells too."""
     readers = {}
     if options.fields is not None:
         readers["fields"] = create_field_table(predictions, options).to_reader()
