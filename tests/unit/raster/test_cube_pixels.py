@@ -40,7 +40,7 @@ RECIPES = {
     "float32": create_recipe("10d", bands=INDICES, dtype="float32", max_gap=2),
 }
 # Never edit a digest. If pixels change, increment ALGORITHM_VERSION and add one.
-GOLDEN_DIGESTS = {1: "GOLDEN"}
+GOLDEN_DIGESTS = {1: "f0b75d660f1bdfe0dc9af8c12e272dc434a41ef936bfdf2ad8dff1b62742c7c1"}
 
 
 @pytest.fixture(scope="module")
