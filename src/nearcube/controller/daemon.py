@@ -97,7 +97,7 @@ async def _serve_view(
     """Load `view`, then alternate between standby and leader for as long as it follows the catalog."""
     started_at = time.monotonic()
     await view.load()
-    logger.info("Loaded the view in %.1f s", time.monotonic() - started_at)
+    logger.info("Loaded the view", extra={"load_seconds": time.monotonic() - started_at})
     membership = Membership(view, settings)
     nodes = NodeClient(peers, view, membership)
     record = ControllerRecord(settings.name, settings.url, os.getpid())

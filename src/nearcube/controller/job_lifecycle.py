@@ -161,7 +161,7 @@ class JobLifecycle:
                 current, plan=plan_id, status=replace(current.status, state="running")
             ),
         )
-        logger.info("Planned job %s: %d groups, %d scenes", job_id, len(plan.groups), len(plan.scenes))
+        logger.info("Saved the plan of job %s", job_id, extra={"scene_count": len(plan.scenes)})
         return plan
 
     async def _load_run(self, run: JobRun) -> None:

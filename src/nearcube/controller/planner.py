@@ -1,5 +1,7 @@
 """Validation and planning. These functions run in the controller's child processes."""
 
+import itertools
+import time
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -112,14 +114,16 @@ def list_cells(request_json: bytes) -> list[Cell]:
     return [cell for group in select_groups(parse_request(request_json)) for cell in group.cells]
 
 
-def create_plan(inputs: PlanningInput) -> bytes:
-    """Search the source, join cells to scenes, compute the stamps and return the encoded `Plan`."""
+def create_plan(inputs: PlanningInput) -> tuple[bytes, float]:
+    """Search the source; return the encoded `Plan` and, for the log, the time at which the search ended."""
     request = parse_request(inputs.summary.request_json)
     groups = select_groups(request)
     footprints = compute_footprints([cell for group in groups for cell in group.cells])
     try:
         scenes = _find_request_scenes(inputs, request, footprints)
-        return encode(assemble_plan(inputs, request, groups, footprints, scenes))
+        scenes = itertools.chain(list(itertools.islice(scenes, 1)), scenes)  # The first one ends the search.
+        searched_at = time.time()
+        return encode(assemble_plan(inputs, request, groups, footprints, scenes)), searched_at
     except ArchiveUnavailableError as error:
         raise PlanningError("archive_unavailable", str(error)) from error
 

@@ -1,6 +1,7 @@
 """Collects the inputs of a plan and runs the planner."""
 
 import asyncio
+import logging
 import random
 from collections import defaultdict
 
@@ -11,6 +12,8 @@ from nearcube.errors import InvalidRequestError, UnavailableError
 from nearcube.spec.encoding import decode, digest_value
 from nearcube.spec.node_calls import ModelCheck
 from nearcube.spec.stamps import ModelSpec
+
+logger = logging.getLogger(__name__)
 
 _PLANS_PER_SOURCE = 16
 _PLANS_PER_USER = 4  # Of one source, so that one user's batch of jobs does not delay the others.
@@ -54,7 +57,9 @@ class Planning:
             )
             generations = await self._read_generations(source.name)
             inputs = planner.PlanningInput(summary, library_versions, imports, generations, pinned_plan)
-            return await state.planners.run(planner.create_plan, inputs)
+            plan, searched_at = await state.planners.run(planner.create_plan, inputs)
+        logger.info("Planned a request of %d cells", summary.cell_count, extra={"searched_at": searched_at})
+        return plan
 
     async def _read_generations(self, source_name: str) -> dict[str, int]:
         """Return the generation numbers of a source by "<scene key>/<asset>"."""

@@ -57,7 +57,8 @@ class Scene(Record, frozen=True):
 
 def pack_scene(scene: Scene) -> bytes:
     """Compress `scene`. Plans and units carry packed scenes, which the controller forwards undecoded."""
-    return zstandard.compress(encode(scene), 1)
+    # The copy releases the worst-case allocation that zstandard leaves attached to its result.
+    return bytes(memoryview(zstandard.compress(encode(scene), 1)))
 
 
 def unpack_scene(data: bytes) -> Scene:
