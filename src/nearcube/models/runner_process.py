@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import socket
 import time
@@ -19,8 +20,13 @@ LOAD_TIMEOUT = 90.0  # Seconds. A longer `model.timeout` applies to loading too.
 _POLL_INTERVAL = 0.5
 _STACK_DUMP_TIMEOUT = 2.0
 _EXIT_TIMEOUT = 30.0
-_MAX_OUTPUT_BYTES = 3000
+_MAX_OUTPUT_BYTES = 1 << 16
+_MAX_OUTPUT_LENGTH = 3000
 _MAX_MESSAGE_LENGTH = 4000
+# The lines of a stack dump that say nothing about the model.
+_RUNNER_FRAMES = re.compile(
+    rf'^(  File "({re.escape(str(Path(__file__).parent))}/|<frozen )|Extension modules: ).*\n?', re.MULTILINE
+)
 
 
 class RetryableFailure(ModelFailure):
@@ -140,10 +146,7 @@ class RunnerProcess:
             self._read_output()
         if len(message) > _MAX_MESSAGE_LENGTH:
             message = f"{message[: _MAX_MESSAGE_LENGTH // 2]}\n...\n{message[-_MAX_MESSAGE_LENGTH // 2 :]}"
-        # A stack dump lists the model's frames first, and then the frames of this package.
-        output = (
-            self._output.decode(errors="replace").partition(f'  File "{Path(__file__).parent}/')[0].strip()
-        )
+        output = _RUNNER_FRAMES.sub("", self._output.decode(errors="replace")).strip()[-_MAX_OUTPUT_LENGTH:]
         if output:
             message += f"\nLast output of the model:\n{output}"
         return (RetryableFailure if is_retryable else ModelFailure)(reason, message)
