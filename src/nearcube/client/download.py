@@ -171,7 +171,8 @@ class _Transfer:
 
     def _stage_object(self, streamed: StreamedObject, cell: _StagedCell) -> bool:
         """Write the files of `streamed`, and return whether that completed `cell`."""
-        file_sizes = {name: streamed.marker.get_file_size(name) for name in streamed.marker.files}
+        prefix = "cube.zarr/" if streamed.marker.header.kind == "cube" else ""
+        file_sizes = {prefix + name: streamed.marker.get_file_size(name) for name in streamed.marker.files}
         paths = {
             name: f"{cell.staged_directory}/{download_directory.get_staged_name(name)}"
             for name in map(download_directory.check_relative_path, file_sizes)
@@ -180,7 +181,7 @@ class _Transfer:
             os.makedirs(parent, exist_ok=True)
         try:
             for name, parts in groupby(streamed.parts, lambda part: part.name):
-                with open(os.open(paths[name], os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
+                with open(os.open(paths[prefix + name], os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
                     for part in parts:
                         if self._is_aborted:
                             raise InterruptedError
