@@ -74,8 +74,12 @@ class TileService:
                     with suppress(OutOfSpaceError, FileNotFoundError):
                         await _THREADS.run(lambda: reservation.resize(self._measure_staging()))
         finally:
-            await self._fetcher.close()
-            self._store.close()
+            await self.close()
+
+    async def close(self) -> None:
+        """End the child processes and close the index."""
+        await self._fetcher.close()
+        self._store.close()
 
     async def run_fetch_unit(self, unit: FetchUnit) -> UnitReport:
         """Fill the scenes of `unit`. Cancelling the call interrupts its transfers."""
