@@ -24,6 +24,7 @@ MachineRole = Literal["catalog", "controller", "node"]
 LISTENERS = ("controller", "node", "catalog", "etcd_client", "etcd_peer")
 
 _Port = Annotated[int, msgspec.Meta(ge=1, le=65536 - len(LISTENERS))]
+_Timeout = Annotated[float, msgspec.Meta(ge=1)]
 _NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
 _HOST_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]*")
 
@@ -80,7 +81,7 @@ class _Document(Record, frozen=True, forbid_unknown_fields=True):
     machines: dict[str, dict[str, Any]]
     defaults: dict[str, Any] = {}
     catalog: CatalogOptions = CatalogOptions()
-    controller: dict[Literal["leader_timeout", "node_timeout", "node_loss_timeout"], float] = {}
+    controller: dict[Literal["leader_timeout", "node_timeout", "node_loss_timeout"], _Timeout] = {}
     tls: bool = True
 
 

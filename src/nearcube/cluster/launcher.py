@@ -1,6 +1,8 @@
 """Starting and stopping a one-machine cluster. Its daemons are detached, and nothing restarts them."""
 
 import asyncio
+import contextlib
+import json
 import time
 from pathlib import Path
 
@@ -89,6 +91,8 @@ def _ensure_running(daemon: Daemon, settings: ServiceSettings, log_path: Path) -
         return
     if daemon.process:
         last_line = log_path.read_text(errors="replace").rstrip().rpartition("\n")[2]
+        with contextlib.suppress(ValueError, KeyError, TypeError):
+            last_line = json.loads(last_line)["message"]
         raise NearcubeError(
             f"{daemon.machine_name} exited with status {daemon.process.returncode}."
             f" {log_path} ends: {last_line}"

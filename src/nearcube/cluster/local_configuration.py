@@ -43,17 +43,22 @@ def configure_local_cluster(directory: Path, options: LocalOptions) -> ClusterCo
     else:
         document, current_count = _create_document(directory, options), 0
     node_count = options.nodes or current_count or 1
-    for _ in range(node_count - current_count):
-        workers = max(1, count_usable_cores() // node_count)
-        _add_machine(
-            document, "node", directory, workers=workers, memory=compute_memory_budget() // node_count
-        )
     sizes = {"memory": options.memory, "disk_limit": options.disk_limit}
     overrides = {name: parse_size(size) for name, size in sizes.items() if size is not None}
     if options.workers:
         overrides["workers"] = options.workers
-    for machine in parse_configuration(document, directory).select_machines("node"):
-        document["machines"][machine.name].update(overrides)
+    defaults = document["defaults"] = document.get("defaults", {}) | overrides
+    for fields, name in itertools.product(document["machines"].values(), overrides):
+        fields.pop(name, None)
+    # Stored with each node, so that adding a node neither changes nor restarts the others.
+    shares = {
+        "workers": max(1, count_usable_cores() // node_count),
+        "memory": compute_memory_budget() // node_count,
+    }
+    for _ in range(node_count - current_count):
+        _add_machine(
+            document, "node", directory, **{name: shares[name] for name in shares if name not in defaults}
+        )
     return provision_cluster(document, directory)
 
 

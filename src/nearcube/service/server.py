@@ -155,6 +155,12 @@ def _raise_open_file_limit() -> None:
         resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, limit), hard_limit))
 
 
+def _describe_error(error: BaseException) -> str:
+    if isinstance(error, BaseExceptionGroup):
+        return "; ".join(map(_describe_error, error.exceptions))
+    return str(error) or type(error).__name__
+
+
 def run_daemon(
     settings_type: type[SettingsT], async_main: Callable[[SettingsT], Coroutine[Any, Any, None]]
 ) -> None:
@@ -171,6 +177,6 @@ def run_daemon(
             logger.info("Starting")
             asyncio.run(run_until_signal(async_main(settings)))
     except Exception as error:
-        logger.exception("Stopped by an error: %s", error)
+        logger.exception("Stopped by an error: %s", _describe_error(error))
         sys.exit(1)
     logger.info("Stopped")
