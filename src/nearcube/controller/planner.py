@@ -31,6 +31,7 @@ from nearcube.spec.request import (
     encode_request,
     parse_request,
 )
+from nearcube.spec.request_features import check_features
 from nearcube.spec.results import FailureReason
 from nearcube.spec.scenes import IMPORT_SCHEME, Scene, pack_scene, unpack_scene
 from nearcube.spec.source import Source
@@ -102,6 +103,7 @@ def summarize_request(
     pinned_plan = request.pin.plan if request.pin else None
     model = create_model_spec(request, bundle_id)
     recipe = resolve_recipe(source, request)
+    check_features(model.features if model else (), recipe)
     cells = [cell for group in select_groups(request) for cell in group.cells]
     bounds = shapely.total_bounds(compute_footprints(cells)) + AREA_MARGIN * np.array([-1, -1, 1, 1])
     return RequestSummary(
