@@ -15,6 +15,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
+import psutil
 
 import nearcube
 from benchmarks import max_ndvi_model
@@ -48,7 +49,9 @@ def parse_options(parser):
             parser.error(f"{options.environment} is not a virtual environment")
         interpreter = options.environment.resolve() / "bin" / "python"
         os.execv(interpreter, [interpreter, *sys.orig_argv[1:]])
-    options.pinned_cores = sorted(os.sched_getaffinity(0))[-options.cores :]
+    core_loads = psutil.cpu_percent(interval=0.5, percpu=True)
+    idlest_cores = sorted(os.sched_getaffinity(0), key=lambda core: (core_loads[core] // 25, -core))
+    options.pinned_cores = sorted(idlest_cores[: options.cores])
     options.cores = len(options.pinned_cores)
     return options
 
@@ -160,7 +163,7 @@ class AnswerChecker:
         expected = self.get_expected_cube(cell.geobox, request)
         if not has_clear_count:
             expected = dataclasses.replace(expected, clear_count=None)
-        # Bilinear values that lie halfway between two stored units may be rounded either way.
+        # The product sums bilinear weights in float32, and the oracle in float64.
         differences = list_differences(cube, expected, tolerance=int(request.get("resampling") == "bilinear"))
         assert not differences, (cell.cell_id, differences)
         if max_ndvi is not None:

@@ -66,7 +66,7 @@ class PixelFixture:
         """Build the base request with `changes`, and assert that every cell equals the oracle."""
         request = self.request | changes
         job = self.run_job(request)
-        # A bilinear value that lies halfway between two stored units may be rounded either way.
+        # The product sums bilinear weights in float32, and the oracle in float64.
         tolerance = int(request.get("resampling") == "bilinear")
         differences = []
         for cell in job.list_cells():
@@ -123,6 +123,7 @@ CASES = {
     "gap_fill_composite": INDICES | {"gap_fill": {"max_gap": 1}, "composite": {"period": "5d"}},
     "20_m": MONTHLY | {"grid": {"resolution": 20, "cell_size": [45, 40]}},
     "30_m": {"grid": {"resolution": 30, "cell_size": [31, 27]}},
+    "30_m_bilinear": {"grid": {"resolution": 30, "cell_size": [31, 27]}, "resampling": "bilinear"},
     "7_m": MONTHLY | {"grid": {"resolution": 7, "cell_size": [101, 97]}},
     "equal_area_grid": {"grid": {"crs": "EPSG:3035", "cell_size": [90, 77]}},
     "equal_area_bilinear": MONTHLY

@@ -5,6 +5,7 @@ computes in float64, so it is slow.
 """
 
 import datetime
+import math
 import warnings
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -55,42 +56,55 @@ def project_pixel_centres(geobox, epsg):
 
 
 class SourceWindow:
-    """The pixels of a file under a cell and `margin` metres around it, with zeros outside the file."""
+    """The pixels of a file under a cell and at least `margin` metres around it; zero outside the file."""
 
-    def __init__(self, item, asset, geobox, margin=0):
+    def __init__(self, item, asset, geobox, margin):
         x, y = project_pixel_centres(geobox, item["properties"]["proj:epsg"])
         with rasterio.open(item["assets"][asset]["href"]) as dataset:
-            transform = dataset.transform
-            columns, rows = (x - transform.c) / transform.a, (y - transform.f) / transform.e
-            padding = int(margin / transform.a) + 2
-            left, right = int(columns.min()) - padding, int(columns.max()) + padding + 1
-            top, bottom = int(rows.min()) - padding, int(rows.max()) + padding + 1
+            top, left = dataset.index(x.min() - margin, y.max() + margin)
+            bottom, right = dataset.index(x.max() + margin, y.min() - margin)
+            top, left, bottom, right = top - 2, left - 2, bottom + 3, right + 3
             self.pixels = np.zeros((bottom - top, right - left), dataset.dtypes[0])
-            row_range, column_range = (
-                np.clip([top, bottom], 0, dataset.height),
-                np.clip([left, right], 0, dataset.width),
-            )
-            if np.ptp(row_range) and np.ptp(column_range):
-                target = slice(*(row_range - top)), slice(*(column_range - left))
-                self.pixels[target] = dataset.read(1, window=(tuple(row_range), tuple(column_range)))
-        self.resolution = transform.a
-        self.rows, self.columns = rows - top, columns - left
+            rows = np.clip([top, bottom], 0, dataset.height)
+            columns = np.clip([left, right], 0, dataset.width)
+            if np.ptp(rows) and np.ptp(columns):
+                target = slice(*(rows - top)), slice(*(columns - left))
+                self.pixels[target] = dataset.read(1, window=(tuple(rows), tuple(columns)))
+            self.left, self.top = dataset.xy(top, left, offset="ul")
+            self.resolution = dataset.res[0]
+        self.rows, self.columns = self.locate_points(x, y)
 
-    def sample_nearest(self, pixels):
-        return pixels[self.rows.astype(int), self.columns.astype(int)]
+    def locate_points(self, x, y):
+        return (self.top - y) / self.resolution + 1e-8, (x - self.left) / self.resolution + 1e-8
 
-    def sample_bilinear(self, pixels):
-        """Interpolate between the neighbours that have data, where the nearest one has."""
-        rows, columns = self.rows - 0.5, self.columns - 0.5
+    def get_pixel_centres(self):
+        rows, columns = np.indices(self.pixels.shape) + 0.5
+        return self.left + columns * self.resolution, self.top - rows * self.resolution
+
+    def sample_nearest(self, pixels, points=None):
+        """Return `pixels`, which are on this window's grid, at `points` or at the cell's pixel centres."""
+        rows, columns = self.locate_points(*points) if points else (self.rows, self.columns)
+        return pixels[rows.astype(int), columns.astype(int)]
+
+    def sample_bilinear(self, pixels, is_usable):
         total = weight_total = 0
-        for row in (rows.astype(int), rows.astype(int) + 1):
-            for column in (columns.astype(int), columns.astype(int) + 1):
-                weight = (1 - abs(rows - row)) * (1 - abs(columns - column)) * ~np.isnan(pixels[row, column])
-                total, weight_total = (
-                    total + weight * np.nan_to_num(pixels[row, column]),
-                    weight_total + weight,
-                )
-        return np.where(np.isnan(self.sample_nearest(pixels)), np.nan, total / weight_total)
+        for rows, row_weights in list_neighbours(self.rows):
+            for columns, column_weights in list_neighbours(self.columns):
+                weights = row_weights * column_weights * is_usable[rows, columns]
+                total += weights * np.nan_to_num(pixels[rows, columns])
+                weight_total += weights
+        nearest = self.sample_nearest(pixels)
+        return np.where(np.isnan(nearest) | (weight_total <= 1e-4), nearest, total / weight_total)
+
+
+def list_neighbours(positions):
+    """Return the (indices, weights) of the source pixels around `positions` on one axis."""
+    row, column = np.array(positions.shape) // 2
+    ratio = np.hypot(*(positions[[row + 1, row], [column, column + 1]] - positions[row, column]))
+    radius = ratio if ratio > 1.05 else 1
+    first = np.floor(positions + 0.5 - radius).astype(int)
+    indices = [first + step for step in range(math.ceil(2 * radius))]
+    return [(index, np.maximum(0, 1 - abs(index + 0.5 - positions) / radius)) for index in indices]
 
 
 def round_to_stored(values):
@@ -98,9 +112,9 @@ def round_to_stored(values):
 
 
 def read_mask(item, geobox, options):
-    """Return where the scene has data and where it is clear."""
+    """Return the mask's window and which of its pixels are clear."""
     distance = options.get("buffer", 0)
-    window = SourceWindow(item, "scl", geobox, distance)
+    window = SourceWindow(item, "scl", geobox, distance + 2 * geobox.resolution + 200)
     has_data = window.pixels != 0
     is_clear = has_data & np.isin(window.pixels, options.get("keep", DEFAULT_KEEP))
     is_rejected = has_data & ~is_clear
@@ -109,7 +123,7 @@ def read_mask(item, geobox, options):
         for column_shift in range(-radius, radius + 1):
             if np.hypot(row_shift, column_shift) * window.resolution <= distance:
                 is_clear &= ~np.roll(is_rejected, (row_shift, column_shift), (0, 1))
-    return window.sample_nearest(has_data), window.sample_nearest(is_clear)
+    return window, is_clear
 
 
 def find_asset(item, band):
@@ -118,12 +132,18 @@ def find_asset(item, band):
     )
 
 
-def read_band(item, asset, geobox, resampling):
-    window = SourceWindow(item, asset, geobox)
+def read_band(item, asset, geobox, resampling, mask):
+    window = SourceWindow(item, asset, geobox, 2 * geobox.resolution)
     conversion = item["assets"][asset]["raster:bands"][0]
     values = np.rint((window.pixels * conversion["scale"] + conversion["offset"]) / SCALE)
     values[window.pixels == 0] = np.nan
-    return window.sample_nearest(values) if resampling == "nearest" else window.sample_bilinear(values)
+    if resampling == "nearest":
+        return window.sample_nearest(values)
+    is_usable = window.pixels != 0
+    if mask:
+        mask_window, is_clear = mask
+        is_usable &= mask_window.sample_nearest(is_clear, window.get_pixel_centres())
+    return window.sample_bilinear(values, is_usable)
 
 
 def select_latest_processings(items):
@@ -160,19 +180,21 @@ def mosaic_day(items, geobox, request, used_assets):
     planes = {band: np.full(shape, np.nan) for bands, _ in inputs.values() for band in bands}
     is_assigned, is_clear = np.zeros(shape, bool), np.zeros(shape, bool)
     for item in items:
-        if mask_options != "none":
-            has_data, is_scene_clear = read_mask(item, geobox, mask_options)
-            is_selected = is_scene_clear & ~is_assigned
-            is_assigned |= has_data
+        if mask := mask_options != "none" and read_mask(item, geobox, mask_options):
+            window, is_source_clear = mask
+            is_selected = window.sample_nearest(is_source_clear) & ~is_assigned
+            is_assigned |= window.sample_nearest(window.pixels) != 0
+            is_clear |= is_selected
         for band, plane in planes.items():
-            if mask_options == "none":
+            if not mask:
                 is_selected = np.isnan(plane)
             if is_selected.any():
                 asset = find_asset(item, band)
                 used_assets.add((item["id"], asset))
-                values = round_to_stored(read_band(item, asset, geobox, request.get("resampling", "nearest")))
-                np.copyto(plane, values, where=is_selected)
-                is_clear |= ~np.isnan(plane) if mask_options == "none" else is_selected
+                values = read_band(item, asset, geobox, request.get("resampling", "nearest"), mask)
+                np.copyto(plane, round_to_stored(values), where=is_selected)
+    if mask_options == "none":
+        is_clear = ~np.isnan(next(iter(planes.values())))
     results = {
         name: round_to_stored(formula(*map(planes.get, bands))) for name, (bands, formula) in inputs.items()
     }
