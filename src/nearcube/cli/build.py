@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from nearcube.cli.job_reports import JobArgument, format_plan, format_status, report_final_status
-from nearcube.cli.output import JsonOption, print_json, print_progress, print_result
+from nearcube.cli.output import JsonOption, print_json, print_progress, print_result, print_text
 from nearcube.client.api import Client
 from nearcube.client.job import Job
 
@@ -30,10 +30,17 @@ def submit_request(
     trial: Annotated[
         int | None, typer.Option(min=1, metavar="N", help="Build only N cells, spread over the region.")
     ] = None,
+    quiet: Annotated[bool, typer.Option("--quiet", help="Print only the job id.")] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Start a build."""
-    _report_new_job(Client().submit(request, trial=trial), wait, as_json)
+    if quiet and (wait or as_json):
+        raise typer.BadParameter("--quiet excludes --wait and --json")
+    job = Client().submit(request, trial=trial)
+    if quiet:
+        print_text(job.id)
+    else:
+        _report_new_job(job, wait, as_json)
 
 
 @app.command("prefetch")

@@ -3,7 +3,9 @@
 import asyncio
 import io
 import json
+import re
 from collections.abc import AsyncIterator, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import numpy as np
@@ -12,6 +14,8 @@ from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, Sto
 from zarr.core.buffer import Buffer, BufferPrototype
 
 from nearcube.client.artifacts import ArtifactLocator
+
+_METADATA_OR_COORDINATE_KEY = re.compile(r"zarr\.json|[^/]+/c(/0)?")
 
 
 class RemoteCubeStore(Store):
@@ -29,6 +33,13 @@ class RemoteCubeStore(Store):
         self._locator = locator
         self._object_id = object_id
         self._keys = locator.read_object(object_id, locator.remote.read_marker).files.keys()
+        # xarray would request these one after another, at a round trip each.
+        keys = list(filter(_METADATA_OR_COORDINATE_KEY.fullmatch, self._keys))
+        with ThreadPoolExecutor(len(keys)) as executor:
+            self._cached_ranges: dict[tuple[str, int, int | None], bytes] = {
+                (key, 0, None): data
+                for key, data in zip(keys, executor.map(self._read_range, keys), strict=True)
+            }
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, RemoteCubeStore) and other._object_id == self._object_id
@@ -48,11 +59,18 @@ class RemoteCubeStore(Store):
             start = byte_range.offset
         elif isinstance(byte_range, SuffixByteRequest):
             start = -byte_range.suffix
-        read_file = self._locator.remote.read_file
-        data = await asyncio.to_thread(
-            self._locator.read_object, self._object_id, lambda location: read_file(location, key, start, end)
-        )
+        data = self._cached_ranges.get((key, start, end))
+        if data is None:
+            data = await asyncio.to_thread(self._read_range, key, start, end)
+        if start < 0:  # A shard's index, which Zarr reads again for every selection.
+            self._cached_ranges[key, start, end] = data
         return prototype.buffer.from_bytes(data)
+
+    def _read_range(self, key: str, start: int = 0, end: int | None = None) -> bytes:
+        read_file = self._locator.remote.read_file
+        return self._locator.read_object(
+            self._object_id, lambda location: read_file(location, key, start, end)
+        )
 
     async def get_partial_values(
         self, prototype: BufferPrototype, key_ranges: Iterable[tuple[str, ByteRequest | None]]

@@ -127,7 +127,7 @@ def test_remote_artifacts_equal_the_download_in_plain_readers(job, tmp_path):
         expected_bounds = pytest.approx(cells.to_crs(cell.epsg).geometry[index].bounds, abs=0.01)
         for array in (cube, prediction, raster):
             assert (array.rio.crs.to_epsg(), array.rio.bounds()) == (cell.epsg, expected_bounds)
-        np.testing.assert_array_equal([prediction, raster], [cube.B08.max("time")] * 2)
+        np.testing.assert_allclose([prediction, raster], [cube.B08.max("time")] * 2, rtol=2e-7)  # float32.
 
 
 def test_prediction_of_a_failed_cell_names_the_failure(failed_job):
