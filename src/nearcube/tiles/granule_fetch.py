@@ -23,7 +23,7 @@ from nearcube.sources.transfer_queue import Ticket
 from nearcube.spec.scenes import Granule
 from nearcube.tiles.ingest_tasks import SpooledFile, TileRequest
 from nearcube.tiles.pins import Pin
-from nearcube.tiles.ranges import Range, coalesce_spans, merge_ranges, subtract_ranges
+from nearcube.tiles.ranges import Range, TileSpans, merge_ranges, subtract_ranges
 from nearcube.tiles.store import delete_files
 
 SMALL_FILE_BYTES = 1 << 20  # A file up to this size is one transfer, however fast the archive answers.
@@ -98,12 +98,17 @@ class GranuleFetch:
         ):
             self._discard_bytes()
 
-    async def fetch_tiles(self, request: TileRequest | None) -> None:
-        """Fetch the tiles of `request`, or, for None, the header. Either may fetch the whole file instead."""
+    def locate_tiles(self, request: TileRequest) -> TileSpans:
+        """Return the offsets of the tiles of `request`. The header must be at hand."""
+        assert self._layout and self._layout.grid
+        return TileSpans(*(self._layout.grid.list_spans(np.array(tiles, np.intp)) for tiles in request))
+
+    async def fetch_bytes(self, ranges: list[Range] | None) -> None:
+        """Fetch `ranges`, or, for None, the header. Either may fetch the whole file instead."""
         if not self._granule.href.startswith(("https://", "http://", "s3://")):
             raise GranuleError("imagery_missing", "the item has no HTTP, HTTPS or S3 URL for the asset")
         try:
-            await (self._fetch_header() if request is None else self._fetch_ranges(request))
+            await (self._fetch_header() if ranges is None else self._fetch_ranges(ranges))
         except GranuleError as error:
             if (
                 error.reason != "source_changed"
@@ -140,12 +145,10 @@ class GranuleFetch:
             prefix_size if prefix_size > first_offset else self._layout.header_size
         )
 
-    async def _fetch_ranges(self, request: TileRequest) -> None:
-        assert self._layout and self._layout.grid and self._file.size
-        spans, held_spans = (self._layout.grid.list_spans(np.array(tiles, np.intp)) for tiles in request)
-        if spans.max(initial=0) > self._file.size:
+    async def _fetch_ranges(self, ranges: list[Range]) -> None:
+        if any(end > (self._file.size or 0) for _, end in ranges):
             raise GranuleError("source_corrupt", f"the file is truncated to {self._file.size} bytes")
-        await self._transfer_ranges(coalesce_spans(spans, held_spans, self._archive.link.request_cost_bytes))
+        await self._transfer_ranges(ranges)
         check_failpoint("fetch.ranges_received")
         if self._file.is_complete:  # The server ignored a Range header.
             await self._fetch_whole_file()

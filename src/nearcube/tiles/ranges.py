@@ -1,6 +1,6 @@
 """Chooses the byte ranges in which to request the tiles of a file."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,24 +14,34 @@ _CHEAP_GAP_FRACTION = 0.125  # Of the cost of a request.
 _TILE_PADDING_BYTES = 64  # A COG has a few bytes before and after each tile.
 
 
-def coalesce_spans(
-    spans: NDArray[np.int64], held_spans: NDArray[np.int64], request_cost_bytes: int
-) -> list[Range]:
-    """Return ranges that cover the sorted (start, end) `spans`, and no byte of the sorted `held_spans`."""
-    if not len(spans):
-        return []
-    starts, ends = spans[:, 0], np.maximum.accumulate(spans[:, 1])
-    gaps = np.maximum(starts[1:] - ends[:-1], 0)
-    held_starts = held_spans[:, 0]
-    is_allowed = held_starts.searchsorted(ends[:-1]) >= held_starts.searchsorted(starts[1:])
-    order = np.argsort(gaps, kind="stable")
-    is_affordable = np.empty(len(gaps), bool)
-    is_affordable[order] = (gaps * is_allowed)[order].cumsum() <= MAX_WASTE_FRACTION * (ends - starts).sum()
-    is_cheap = gaps <= max(_TILE_PADDING_BYTES, _CHEAP_GAP_FRACTION * request_cost_bytes)
-    is_split = ~(is_allowed & (is_cheap | is_affordable & (gaps < request_cost_bytes)))
-    return list(
-        zip(starts[np.r_[True, is_split]].tolist(), ends[np.r_[is_split, True]].tolist(), strict=True)
-    )
+class TileSpans:
+    """The sorted (start, end) offsets of the tiles to fetch from one file, and of those fetched before."""
+
+    def __init__(self, spans: NDArray[np.int64], held_spans: NDArray[np.int64]) -> None:
+        self._starts, self._ends = spans[:, 0], np.maximum.accumulate(spans[:, 1])
+        self.byte_count = int((spans[:, 1] - spans[:, 0]).sum())
+        gap_starts, gap_ends, held_starts = self._ends[:-1], self._starts[1:], held_spans[:, 0]
+        has_held_tile = held_starts.searchsorted(gap_starts) < held_starts.searchsorted(gap_ends)
+        self.gaps = np.where(has_held_tile, np.inf, np.maximum(gap_ends - gap_starts, 0))
+
+    def coalesce(self, max_gap: float) -> list[Range]:
+        """Return ranges that cover the tiles and the gaps of up to `max_gap` bytes, but no held tile."""
+        if not len(self._starts):
+            return []
+        is_split = self.gaps > max_gap
+        starts, ends = self._starts[np.r_[True, is_split]], self._ends[np.r_[is_split, True]]
+        return list(zip(starts.tolist(), ends.tolist(), strict=True))
+
+
+def choose_max_gap(files: Collection[TileSpans], request_cost_bytes: float) -> float:
+    """Return the size of the largest gap to fetch.
+
+    The `files` of a scene share one budget, so its large bands pay for the small gaps of its coarse bands.
+    """
+    gaps = np.sort(np.concatenate([[0.0], *(file.gaps for file in files)]))
+    affordable = gaps[gaps.cumsum() <= MAX_WASTE_FRACTION * sum(file.byte_count for file in files)]
+    cheap_gap = max(_TILE_PADDING_BYTES, _CHEAP_GAP_FRACTION * request_cost_bytes)
+    return max(cheap_gap, min(float(affordable[-1]), request_cost_bytes))
 
 
 def merge_ranges(ranges: Iterable[Range]) -> list[Range]:

@@ -26,6 +26,7 @@ from nearcube.tiles.ingest_tasks import (
     TileRequest,
 )
 from nearcube.tiles.pins import Pin, ScenePins
+from nearcube.tiles.ranges import choose_max_gap
 
 _IMPORT_PREFIX = f"{IMPORT_SCHEME}://"
 
@@ -103,10 +104,16 @@ class SceneSources:
 
     async def fetch_tiles(self, requests: dict[str, TileRequest | None]) -> bool:
         """Serve `requests`. Return whether any of them gave only a header."""
+        spans = {
+            key: self._fetches[key].locate_tiles(request) for key, request in requests.items() if request
+        }
+        request_cost_bytes = self._source.archive.link.request_cost_bytes if self._source else 0
+        max_gap = choose_max_gap(spans.values(), request_cost_bytes)
 
         async def fetch_granule(granule_id: str) -> None:
+            ranges = spans[granule_id].coalesce(max_gap) if granule_id in spans else None
             try:
-                await self._fetches[granule_id].fetch_tiles(requests[granule_id])
+                await self._fetches[granule_id].fetch_bytes(ranges)
             except GranuleError as error:
                 self.failures[granule_id] = error.reason, str(error)
 

@@ -17,7 +17,7 @@ from nearcube.sources.transfer_queue import Ticket
 from nearcube.spec.encoding import decode
 from nearcube.spec.records import ArchiveState
 from nearcube.spec.source import BearerAuth, Source
-from nearcube.tiles.ranges import coalesce_spans
+from nearcube.tiles.ranges import TileSpans, choose_max_gap
 from tests.support.tiles import start_file_server
 
 DATA = b"II*\0" + np.random.default_rng(0).bytes(40_000)
@@ -252,6 +252,5 @@ async def test_redirect_cannot_name_a_local_file(server, create_client, fetch_fi
 )
 def test_ranges_are_coalesced_by_cost(request_cost_bytes, held_spans, expected):
     spans = np.array([(0, 1000), (1008, 2000), (2500, 3500), (9000, 10_000)])
-    assert (
-        coalesce_spans(spans, np.array(held_spans, np.int64).reshape(-1, 2), request_cost_bytes) == expected
-    )
+    file = TileSpans(spans, np.array(held_spans, np.int64).reshape(-1, 2))
+    assert file.coalesce(choose_max_gap([file], request_cost_bytes)) == expected
