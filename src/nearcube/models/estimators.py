@@ -73,13 +73,36 @@ def load_sklearn_estimator(path: Path, method_name: str) -> Estimator:
     )
 
 
+def _read_onnx_graph(path: Path) -> tuple[bytes, tuple[Any, ...]]:
+    """Return the ONNX model in `path` with its probabilities as a tensor, and its classes if it has any.
+
+    A converted classifier ends with a ZipMap node, which builds a map by class for each row even when that
+    output is not requested, and can cost several times as much as the classifier.
+    """
+    import onnx
+
+    model = onnx.load_model_from_string(path.read_bytes())
+    outputs = {output.name: output for output in model.graph.output}
+    classes: tuple[Any, ...] = ()
+    for node in model.graph.node:
+        if node.op_type == "ZipMap" and node.output[0] in outputs:
+            for labels in node.attribute:
+                classes = classes or (*labels.ints, *(label.decode() for label in labels.strings))
+            node.CopyFrom(onnx.helper.make_node("Identity", list(node.input), list(node.output)))
+            outputs[node.output[0]].type.CopyFrom(
+                onnx.helper.make_tensor_type_proto(onnx.TensorProto.FLOAT, None)
+            )
+    return model.SerializeToString(), classes
+
+
 def load_onnx_estimator(path: Path, output_name: str) -> Estimator:
     """Load the ONNX file `path` for single-threaded inference. The output "predict" means the first."""
     import onnxruntime
 
     options = onnxruntime.SessionOptions()
     options.intra_op_num_threads = options.inter_op_num_threads = 1
-    session = onnxruntime.InferenceSession(path.read_bytes(), options, providers=["CPUExecutionProvider"])
+    graph_data, classes = _read_onnx_graph(path)
+    session = onnxruntime.InferenceSession(graph_data, options, providers=["CPUExecutionProvider"])
     inputs = session.get_inputs()
     if (
         len(inputs) != 1
@@ -101,21 +124,9 @@ def load_onnx_estimator(path: Path, output_name: str) -> Estimator:
         output_name = next(iter(output_types))
     feature_count = inputs[0].shape[1] if isinstance(inputs[0].shape[1], int) else None
 
-    def compute_output(name: str, matrix: NDArray[Any]) -> Any:
-        tensor = np.ascontiguousarray(matrix, dtype=_ONNX_INPUT_DTYPES[inputs[0].type])
-        return session.run([name], {inputs[0].name: tensor})[0]
-
-    # A converted classifier gives its probabilities as one dict by class for each row.
-    map_names = [name for name, output_type in output_types.items() if output_type.startswith("seq(map(")]
-    classes: tuple[Any, ...] = ()
-    if map_names and feature_count:
-        classes = tuple(sorted(compute_output(map_names[0], np.ones((1, feature_count)))[0]))
-
     def predict(matrix: NDArray[np.float32]) -> NDArray[Any]:
-        output = compute_output(output_name, matrix)
-        return np.asarray(
-            [[row[label] for label in classes] for row in output] if output_name in map_names else output
-        )
+        tensor = np.ascontiguousarray(matrix, dtype=_ONNX_INPUT_DTYPES[inputs[0].type])
+        return np.asarray(session.run([output_name], {inputs[0].name: tensor})[0])
 
     # ONNX operators do not reject NaN: a linear classifier would silently return its first class.
     return Estimator(predict, feature_count, (), classes, accepts_nan=False)

@@ -28,6 +28,7 @@ def _create_environment() -> dict[str, str]:
     return {
         **{name: os.environ[name] for name in _INHERITED_VARIABLES if name in os.environ},
         **dict.fromkeys(_THREAD_COUNT_VARIABLES, "1"),  # The node runs one model for each core.
+        "JE_ARROW_MALLOC_CONF": "background_thread:false",  # The fork server must have no second thread.
         "LANG": "C.UTF-8",
         "TZ": "UTC",
         "PYTHONHASHSEED": "0",

@@ -11,7 +11,7 @@ from nearcube.raster.dataset import load_kernels
 
 _MODULES_BY_KIND = {
     "sklearn": ("joblib", "sklearn.ensemble", "sklearn.pipeline", "sklearn.impute"),
-    "onnx": ("onnxruntime",),
+    "onnx": ("onnx", "onnxruntime"),
     "sample": ("nearcube.models.sample",),
 }
 

@@ -4,6 +4,7 @@ import re
 from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import lru_cache
+from itertools import chain, compress
 from typing import Any
 
 import numpy as np
@@ -65,8 +66,8 @@ def get_transformer(source_crs: str, target_crs: str) -> pyproj.Transformer:
         raise InvalidRequestError(f"no transformation from {source_crs[:60]} to {target_crs[:60]}") from None
 
 
-def _iterate_parts(geometry: Any) -> Iterator[Any]:
-    """Yield the points and polygons of a GeoJSON geometry, without z and with closed rings."""
+def _iterate_parts(geometry: Any) -> Iterator[list[NDArray[np.float64]]]:
+    """Yield the rings of each polygon of a GeoJSON geometry; a point is one ring of one vertex."""
     geometry_type = geometry["type"]
     if geometry_type == "GeometryCollection":
         for member in geometry["geometries"]:
@@ -77,13 +78,11 @@ def _iterate_parts(geometry: Any) -> Iterator[Any]:
     is_multipart = geometry_type.startswith("Multi")
     for member in filter(None, geometry["coordinates"] if is_multipart else [geometry["coordinates"]]):
         if geometry_type.endswith("Point"):
-            yield shapely.points(_convert_positions([member])[0])
+            yield [_convert_positions([member])]
         elif len(member[0]):
-            shell, *holes = map(_convert_positions, filter(None, member))
-            if len(shell) >= 3:
-                yield shapely.polygons(
-                    shell, [shapely.linearrings(hole) for hole in holes if len(hole) >= 3] or None
-                )
+            rings = [_convert_positions(ring) for ring in member if ring]
+            if len(rings[0]) >= 3:
+                yield [ring for ring in rings if len(ring) >= 3]
 
 
 def _convert_positions(positions: Any) -> NDArray[np.float64]:
@@ -103,7 +102,22 @@ def _parse_features(collection: FeatureCollection) -> Region:
             raise InvalidRequestError(f"feature {index} has an invalid geometry: {error}") from None
         parts += members
         feature_indices += [index] * len(members)
-    return Region(np.array(parts, dtype=object), np.array(feature_indices, dtype=np.int64), collection.crs)
+    return Region(_create_geometries(parts), np.array(feature_indices, dtype=np.int64), collection.crs)
+
+
+def _create_geometries(parts: list[list[NDArray[np.float64]]]) -> Geometries:
+    """Convert the values of `_iterate_parts` in bulk, closing any open ring."""
+    geometries = np.empty(len(parts), dtype=object)
+    is_point = np.array([len(part[0]) == 1 for part in parts], dtype=bool)
+    if points := [part[0][0] for part in compress(parts, is_point)]:
+        geometries[is_point] = shapely.points(points)
+    if polygons := list(compress(parts, ~is_point)):
+        rings = list(chain.from_iterable(polygons))
+        ring_indices = np.arange(len(rings)).repeat(list(map(len, rings)))
+        polygon_indices = np.arange(len(polygons)).repeat(list(map(len, polygons)))
+        linear_rings = shapely.linearrings(np.concatenate(rings), indices=ring_indices)
+        geometries[~is_point] = shapely.polygons(linear_rings, indices=polygon_indices)
+    return geometries
 
 
 def _parse_bbox(form: BoundingBox) -> Region:
@@ -122,6 +136,11 @@ def _parse_bbox(form: BoundingBox) -> Region:
         check_degrees(*form.bbox)
         box = shapely.segmentize(box, 180)  # A longer edge would be read as crossing the antimeridian.
     return Region(np.array([box]), np.zeros(1, dtype=np.int64), form.crs)
+
+
+def _make_valid(polygons: Any) -> Any:
+    """Repair `polygons`. Normalizing makes computed vertices independent of how the rings were written."""
+    return shapely.make_valid(shapely.normalize(polygons), method="structure", keep_collapsed=False)
 
 
 def _unwrap_ring(ring: Any) -> NDArray[np.float64]:
@@ -143,10 +162,10 @@ def _split_part(part: Any) -> Any:
     """Return `part` cut at the antimeridian, with every longitude between -180 and 180."""
     if part.geom_type == "Point":
         return shapely.Point((part.x + 180) % 360 - 180, part.y)
-    shell, *holes = map(_unwrap_ring, shapely.get_rings(part))
+    shell, *holes = map(_unwrap_ring, shapely.get_rings(shapely.normalize(part)))
     for hole in holes:
         hole[:, 0] -= 360 * ((hole[:, 0].min() - shell[:, 0].min()) // 360)
-    polygon = shapely.make_valid(shapely.Polygon(shell, holes), method="structure", keep_collapsed=False)
+    polygon = _make_valid(shapely.Polygon(shell, holes))
     world = shapely.box(-180, -90, 180, 90)
     pieces = [shapely.affinity.translate(polygon, offset) & world for offset in (-360, 0, 360)]
     return shapely.MultiPolygon([piece for piece in shapely.get_parts(pieces) if piece.area > 0])
@@ -166,7 +185,7 @@ def _repair_region(region: Region) -> Region:
     is_geographic = get_crs(region.crs).is_geographic
     geometries = split_at_antimeridian(region.parts) if is_geographic else region.parts.copy()
     invalid = ~shapely.is_valid(geometries)
-    geometries[invalid] = shapely.make_valid(geometries[invalid], method="structure", keep_collapsed=False)
+    geometries[invalid] = _make_valid(geometries[invalid])
     return explode_geometries(geometries, region)
 
 
@@ -183,7 +202,7 @@ def load_region(form: BoundingBox | FeatureCollection | str | None) -> Region:
     region = _parse_bbox(form) if isinstance(form, BoundingBox) else _parse_features(form)
     if len(region.parts) and isinstance(form, FeatureCollection) and get_crs(form.crs).is_geographic:
         check_degrees(*shapely.total_bounds(region.parts))
-    region = _repair_region(Region(shapely.normalize(region.parts), region.feature_indices, region.crs))
+    region = _repair_region(region)
     if not len(region.parts):
         raise InvalidRequestError("the features have no point, and no polygon with an area")
     return region

@@ -145,7 +145,10 @@ def parse_request(data: bytes) -> Request:
 
 def encode_request(request: Request) -> bytes:
     """Return the canonical JSON of `request`, with its defaults filled in."""
-    return encode_canonical(request.model_dump(exclude_none=True))
+    try:
+        return encode_canonical(request.model_dump(exclude_none=True))
+    except (TypeError, ValueError) as error:  # The properties of features are not validated.
+        raise InvalidRequestError(f"invalid request: a value cannot be encoded as JSON: {error}") from None
 
 
 def get_request_schema() -> dict[str, Any]:

@@ -6,7 +6,7 @@ from typing import Annotated, Any, Literal, Self
 from pydantic import Field, JsonValue, field_validator, model_validator
 
 from nearcube.spec import limits
-from nearcube.spec.encoding import encode_canonical
+from nearcube.spec.encoding import encode, encode_canonical
 from nearcube.spec.region_forms import FeaturesForm
 from nearcube.spec.request_values import (
     AS_KEYWORD,
@@ -145,6 +145,10 @@ class ModelOptions(Section):
     @classmethod
     def _check_params(cls, params: dict[str, JsonValue]) -> dict[str, JsonValue]:
         limits.check_size("params", len(encode_canonical(params)), limits.MAX_PARAMS_BYTES)
+        try:
+            encode(params)
+        except OverflowError:
+            raise ValueError("an integer does not fit in 64 bits") from None
         return params
 
     @field_validator("libraries")

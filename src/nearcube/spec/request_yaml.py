@@ -15,7 +15,7 @@ from nearcube.spec import limits
 from nearcube.spec.request import create_unique_mapping
 
 _CONSTANTS = {"": None, "~": None, "null": None, "true": True, "false": False}
-_INTEGER = re.compile(r"[-+]?(0|[1-9]\d{0,18})", re.ASCII)
+_INTEGER = re.compile(r"[-+]?(0|[1-9]\d{0,300})", re.ASCII)
 _FLOAT = re.compile(r"[-+]?((\d+\.\d*|\.\d+)([eE][-+]?\d+)?|\d+[eE][-+]?\d+)", re.ASCII)
 # Key paths below which scalars are labels: version 1.10 is not version 1.1.
 _TEXT_PATHS = {

@@ -123,6 +123,7 @@ ALIAS_BOMB = "a0: &a0 x\n" + "".join(f"a{n}: &a{n} [{f'*a{n - 1}, ' * 9}]\n" for
         ("{keep: [4, 5, 6]}", "", "null is ambiguous"),
         ("10d", "week", "expected month, all"),
         ("label: a", "label: no", "ambiguous"),
+        ("label: a", f"label: {1 << 70}", "64 bits"),
         ("label: a", "label: 1e999", "finite"),
         (', crs: "EPSG:32631"', "", "declare their crs"),
     ],
