@@ -18,7 +18,7 @@ from nearcube.client.imports_rasters import RASTER_SUFFIXES, RasterInfo, inspect
 from nearcube.errors import InvalidRequestError
 from nearcube.sources.imports import DERIVED_PROPERTY
 from nearcube.sources.profiles import create_profile
-from nearcube.sources.stac import Item
+from nearcube.sources.stac import Asset, Item
 from nearcube.spec.source import Source
 
 _JSON_SUFFIXES = (".json", ".geojson")
@@ -67,15 +67,27 @@ class ItemFinder:
             item_id = item.document["id"]
             if unique.setdefault(item_id, item).paths != item.paths:
                 raise InvalidRequestError(f"two items have the id {item_id!r} but different files")
-            if self._source.profile != "generic" and _LEVEL_1_NAME.search(item_id):
-                raise InvalidRequestError(
-                    f"{item_id!r} is a Level-1 product, but {self._source.profile} is surface reflectance"
-                )
+            if self._source.profile != "generic":
+                self._check_reflectance(item)
             if not item.document.get("geometry") and not item.document.get("bbox"):
                 outlines = [self.rasters[path].compute_outline() for path in item.paths.values()]
                 polygons = [[ring] for index, ring in enumerate(outlines) if ring not in outlines[:index]]
                 item.document["geometry"] = {"type": "MultiPolygon", "coordinates": polygons}
         return list(unique.values())
+
+    def _check_reflectance(self, item: LocalItem) -> None:
+        """Refuse files to which the profile's default conversion does not apply."""
+        item_id, profile_name = item.document["id"], self._source.profile
+        if _LEVEL_1_NAME.search(item_id):
+            raise InvalidRequestError(f"{item_id!r} is a Level-1 product, but {profile_name} is Level-2")
+        for key in sorted(item.paths.keys() & self._profile.band_aliases):
+            path, asset = item.paths[key], msgspec.convert(item.document["assets"][key], Asset, strict=False)
+            raster, scale = self.rasters[path], asset.get_conversion(0, item.document["properties"])[0]
+            if len(raster.bands) > 1 or (scale is None and raster.dtype not in ("uint16", "int16")):
+                raise InvalidRequestError(
+                    f"{path} has {len(raster.bands)} band(s) of {raster.dtype}, but {profile_name} expects one "
+                    "band that has 16-bit integers or a declared scale; use the profile generic"
+                )
 
     def _select_local_assets(self, document: dict[str, Any], item_path: Path) -> LocalItem:
         assets, paths = {}, {}

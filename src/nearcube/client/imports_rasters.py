@@ -28,6 +28,7 @@ class RasterInfo(NamedTuple):
     crs: Any
     transform: Any
     shape: tuple[int, int]
+    dtype: str
     bands: list[dict[str, Any]]  # As STAC 1.1 band objects.
     needs_sidecars: bool
 
@@ -68,7 +69,9 @@ def inspect_raster(path: Path) -> RasterInfo:
         dataset.read(window=Window(dataset.width - 1, dataset.height - 1, 1, 1))  # The file's last block.
         bands = list(map(_describe_band, dataset.descriptions, dataset.scales, dataset.offsets))
         needs_sidecars = _get_georeferencing(dataset) != internal_georeferencing
-        return RasterInfo(dataset.crs, dataset.transform, dataset.shape, bands, needs_sidecars)
+        return RasterInfo(
+            dataset.crs, dataset.transform, dataset.shape, dataset.dtypes[0], bands, needs_sidecars
+        )
 
 
 def _describe_band(name: str | None, scale: float, offset: float) -> dict[str, Any]:

@@ -17,10 +17,11 @@ from nearcube.sources.hrefs import (
 )
 from nearcube.sources.responses import describe_url, open_response, read_document
 from nearcube.sources.s3 import S3Signer
-from nearcube.sources.stac import Item
+from nearcube.sources.stac import Document
 from nearcube.spec.source import BearerAuth, OAuth, SasAuth, Source
 
 _PLANETARY_COMPUTER = "https://planetarycomputer.microsoft.com"
+_SIGNED_URL_LIFETIME = 60.0  # Seconds. A signature that expires sooner is replaced after its 403.
 
 
 class ArchiveAccess:
@@ -35,7 +36,7 @@ class ArchiveAccess:
         self._s3 = S3Signer(source.s3)
         self._oauth = OAuthSession(self._auth, self._pool) if isinstance(self._auth, OAuth) else None
         self._tokens: TokenCache[str] = TokenCache()
-        self._signed_urls: TokenCache[dict[str, str]] = TokenCache()
+        self._signed_urls: TokenCache[dict[tuple[str, str], str]] = TokenCache()
 
     def authorize(
         self, href: str, method: str = "GET", headers: Mapping[str, str] | None = None
@@ -48,12 +49,11 @@ class ArchiveAccess:
         headers = dict(headers or {})
         if href.startswith("s3://"):
             return self._s3.sign_request(href, method, headers)
-        url, _, item_url = href.partition(SIGNING_ITEM_MARKER)
-        if item_url:
-            signed_urls = self._signed_urls.get_value(
-                item_url, lambda: self._read_signed_urls(unquote(item_url))
-            )
-            url = signed_urls.get(url, url)
+        url, _, reference = href.partition(SIGNING_ITEM_MARKER)
+        if reference.count(",") == 2:
+            document_url, item_id, asset = map(unquote, reference.split(","))
+            urls = self._signed_urls.get_value(document_url, lambda: self._read_signed_urls(document_url))
+            url = urls.get((item_id, asset), url)
         return self._add_credentials(url, headers)
 
     def invalidate(self) -> None:
@@ -88,9 +88,18 @@ class ArchiveAccess:
         )
         return append_query(remove_credentials(url), token)
 
-    def _read_signed_urls(self, item_url: str) -> tuple[dict[str, str], float]:
-        url, headers = self._add_credentials(item_url, {})
+    def _read_signed_urls(self, document_url: str) -> tuple[dict[tuple[str, str], str], float]:
+        """Return the hrefs of an item or ItemCollection by item id and asset key, and their lifetime."""
+        url, headers = self._add_credentials(document_url, {})
         with open_response(self._pool, "GET", url, headers) as response:
-            item = read_document(response, item_url, Item)
-        urls = [resolve_remote_href(item.decode_asset(key).href, item_url) for key in item.assets]
-        return {remove_credentials(url): url for url in urls}, 60.0
+            document = read_document(response, document_url, Document)
+        try:
+            return {
+                (str(item.id), key): resolve_remote_href(item.decode_asset(key).href, document_url)
+                for item in document.features or [document]
+                for key in item.assets
+            }, _SIGNED_URL_LIFETIME
+        except ValueError as error:
+            raise ArchiveResponseError(
+                f"{describe_url(document_url)} has an invalid asset: {error}"
+            ) from None

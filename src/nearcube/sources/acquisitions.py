@@ -28,6 +28,7 @@ class Candidate(NamedTuple):
     datastrip: str
     processing: Processing
     footprint: shapely.Geometry
+    intersects_area: bool
     packed_scene: bytes
     needs_etags: bool
 

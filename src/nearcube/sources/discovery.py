@@ -1,5 +1,6 @@
 """The scenes of a request: the archive's items and the imported ones, reduced and versioned."""
 
+import math
 import sys
 import threading
 from collections.abc import Iterable, Iterator, Mapping, Set
@@ -109,7 +110,7 @@ class _SceneCollector:
         candidates, self._candidates = self._candidates, []
         if self._pinned_item_ids is None:
             candidates = list(select_processings(candidates))
-        candidates = [item for item in candidates if self._is_near_area(item.footprint, 0.0)]
+        candidates = [candidate for candidate in candidates if candidate.intersects_area]
         self._check_granule_count(len(candidates))
         if candidates and self._unseen_bands:
             band = min(self._unseen_bands)
@@ -126,7 +127,8 @@ class _SceneCollector:
             if item.id == "":
                 raise ValueError("it has no id")
             footprint = create_footprint(item)
-            if not self._is_near_area(footprint, AREA_MARGIN):
+            distance = self._compute_area_distance(footprint)
+            if distance > AREA_MARGIN:
                 return
             time = compute_acquisition_time(item, footprint)
             if not self.time_range[0] <= time <= self.time_range[1]:
@@ -155,16 +157,19 @@ class _SceneCollector:
                 get_datastrip(item),
                 reducer.processing,
                 footprint,
+                distance == 0,
                 pack_scene(scene),
                 PENDING_ETAG in [granule.etag for granule in scene.granules + scene.offset_evidence],
             )
         )
         self._check_granule_count(len(self._candidates) // _MAX_PROCESSINGS)
 
-    def _is_near_area(self, footprint: shapely.Geometry, distance: float) -> bool:
+    def _compute_area_distance(self, footprint: shapely.Geometry) -> float:
         # One nearest part suffices, whereas a range query would list the hundreds of cells under a scene.
         nearest_index = self._area_index.nearest(footprint)
-        return nearest_index is not None and footprint.distance(self.area_parts[nearest_index]) <= distance
+        return (
+            math.inf if nearest_index is None else float(footprint.distance(self.area_parts[nearest_index]))
+        )
 
     def _check_granule_count(self, scene_count: int) -> None:
         granule_count = scene_count * (len(self._recipe.source_bands) + bool(self._recipe.read_rule.mask))

@@ -1,12 +1,13 @@
 """Reduction of a STAC item to the versioned granules that a recipe reads."""
 
 from collections.abc import Mapping
+from urllib.parse import quote, urlsplit
 
 import blake3
 import msgspec
 from msgspec.structs import replace
 
-from nearcube.sources.hrefs import create_stored_href, resolve_remote_href
+from nearcube.sources.hrefs import create_signing_href, remove_credentials, resolve_remote_href
 from nearcube.sources.imports import DERIVED_PROPERTY
 from nearcube.sources.profiles.base import Conversion, Profile
 from nearcube.sources.stac import Asset, Item
@@ -15,7 +16,7 @@ from nearcube.spec.scenes import Granule, Scene
 from nearcube.spec.source import Source
 
 PENDING_ETAG = ""  # Of a granule that has no version until the archive is asked for its ETag.
-_MASK_CONVERSION = Conversion(1.0, 0.0, None)
+_IDENTITY = Conversion(1.0, 0.0, None)
 
 
 def create_id(*parts: object) -> str:
@@ -39,12 +40,12 @@ class ItemReducer:
         assert item is not None
         self._item, self._listed, self._imported = item, listed, imported
         self._profile = profile
-        self._s3 = source.s3
+        self._source = source
         self._generations = generations
         self._scene_key = create_id(source.name, source.collection, str(item.id))
         self_href = next(iter(item.get_hrefs("self")), "")
         self._item_url = resolve_remote_href(self_href, document_url) or document_url
-        self._is_offset_doubtful = False
+        self._conversions: dict[str, Conversion] = {}  # By band.
         self._first_asset: Asset | None = None
         self.processing = profile.get_processing(item)
 
@@ -53,11 +54,24 @@ class ItemReducer:
         bands = tuple([self._create_granule(band) for band in recipe.source_bands])
         mask = self._create_granule(None) if recipe.read_rule.mask else None
         evidence: tuple[Granule, ...] = ()
-        if self._is_offset_doubtful:
-            evidence = self._create_granule(self._profile.resolve_band("red")), self._create_granule(None)
+        if any(conversion.is_doubtful for conversion in self._conversions.values()):
+            evidence = self._create_evidence()
         item = self._item
         tile, epsg = self._profile.get_tile(item), item.get_epsg(self._first_asset)
         return Scene(self._scene_key, str(item.id), time, tile, epsg, bands, mask, evidence)
+
+    def _create_evidence(self) -> tuple[Granule, Granule]:
+        """Return the granules whose pixels decide the offset of every band."""
+        red_band = self._profile.resolve_band("red")
+        red = self._create_granule(red_band)
+        has_certain_offset = any(item.offset and not item.is_doubtful for item in self._conversions.values())
+        # Imports can mix files of different origins in one scene. Red then proves nothing about the others.
+        if has_certain_offset or not self._conversions.get(red_band, _IDENTITY).is_doubtful:
+            red = self._create_absent_granule(red.asset)
+        return red, self._create_granule(None)
+
+    def _create_absent_granule(self, key: str) -> Granule:
+        return Granule(create_id(self._scene_key, key, "absent"), key, "")
 
     def _find_asset(self, item: Item | None, band: str | None) -> tuple[str, int, Asset | None]:
         if item is None:
@@ -75,15 +89,20 @@ class ItemReducer:
         granule = self._create_listed_granule(band, key, index, listed) if listed else None
         imported_key, imported_index, imported = self._find_asset(self._imported, band)
         if imported is None:
-            key = key or imported_key
-            return granule or Granule(create_id(self._scene_key, key, "absent"), key, "")
+            return granule or self._create_absent_granule(key or imported_key)
         if granule and granule.checksum in (imported.checksum, *imported.checksums):
             return replace(granule, href=imported.href, size=imported.size, checksum=imported.checksum)
 
         item = self._get_imported_metadata(imported)
         # A file that came without metadata is taken to follow the conventions of the asset that it replaces.
         has_conversion = imported.get_conversion(imported_index, item.properties)[:2] != (None, None)
-        described = imported if has_conversion or listed is None else replace(listed, type=imported.type)
+        described = imported
+        if (
+            listed
+            and not has_conversion
+            and self._profile.get_processing(item).version == self.processing.version
+        ):
+            described = replace(listed, type=imported.type)
         return Granule(
             create_id(self._scene_key, imported_key, imported.checksum),
             imported_key,
@@ -104,7 +123,7 @@ class ItemReducer:
         return item
 
     def _create_listed_granule(self, band: str | None, key: str, index: int, asset: Asset) -> Granule | None:
-        href = create_stored_href(self._select_href(asset), self._item_url)
+        href = self._create_stored_href(key, asset)
         if not href:
             return None
         checksum = asset.checksum.lower() if asset.checksum else None
@@ -120,20 +139,33 @@ class ItemReducer:
             *self._get_conversion(self._item, band, asset, index),
         )
 
+    def _create_stored_href(self, key: str, asset: Asset) -> str:
+        """Return the location of `asset` in a form that may be stored and shown to users."""
+        url = resolve_remote_href(self._select_href(asset), self._item_url)
+        if remove_credentials(url) == url:
+            return url
+        item_id, document_url = str(self._item.id), self._item_url
+        if not self._item.get_links("self") and not urlsplit(document_url).path.endswith("json"):
+            path = f"collections/{quote(self._source.collection, safe='')}/items/{quote(item_id, safe='')}"
+            document_url = f"{(self._source.url or '').rstrip('/')}/{path}"
+        return create_signing_href(url, document_url, item_id, key)
+
     def _select_href(self, asset: Asset) -> str:
         """Return the location of `asset` for which the source has credentials."""
         if not asset.alternate:
             return asset.href
         alternates = [str(entry.get("href")) for entry in asset.alternate.values() if isinstance(entry, dict)]
-        hrefs, s3 = [asset.href, *alternates], self._s3
+        hrefs, s3 = [asset.href, *alternates], self._source.s3
         prefixes = [f"s3://{bucket}/" for bucket in s3.signed_buckets] + ([] if s3.endpoint else ["http"])
         return next((href for prefix in prefixes for href in hrefs if href.startswith(prefix)), asset.href)
 
     def _get_conversion(
         self, item: Item, band: str | None, asset: Asset, index: int
     ) -> tuple[float, float, float | None]:
-        conversion = (
-            _MASK_CONVERSION if band is None else self._profile.get_conversion(item, band, asset, index)
+        if band is None:
+            return _IDENTITY[:3]
+        processing = self.processing if item is self._item else self._profile.get_processing(item)
+        conversion = self._conversions[band] = self._profile.get_conversion(
+            item, processing, band, asset, index
         )
-        self._is_offset_doubtful |= conversion.is_doubtful
         return conversion[:3]

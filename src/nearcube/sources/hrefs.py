@@ -3,7 +3,7 @@
 import re
 from urllib.parse import quote, unquote, urljoin, urlsplit, urlunsplit
 
-# Marks an href that the archive had signed. The item at the quoted URL that follows has a fresh signature.
+# Marks an href that the archive had signed. See `create_signing_href`.
 SIGNING_ITEM_MARKER = "#signed-by="
 
 _REMOTE_PREFIXES = ("https://", "http://", "s3://")
@@ -59,10 +59,7 @@ def resolve_remote_href(href: str, base_url: str) -> str:
     return href if href.startswith(_REMOTE_PREFIXES) else ""
 
 
-def create_stored_href(href: str, item_url: str) -> str:
-    """Return the form of an archive's `href` that may be stored and shown to users."""
-    url = resolve_remote_href(href, item_url)
-    unsigned_url = remove_credentials(url)
-    if unsigned_url == url:
-        return url
-    return unsigned_url + SIGNING_ITEM_MARKER + quote(remove_credentials(item_url), safe=":/")
+def create_signing_href(url: str, document_url: str, item_id: str, asset: str) -> str:
+    """Return the storable form of the signed `url`, which names the document that signs it afresh."""
+    parts = (remove_credentials(document_url), item_id, asset)
+    return remove_credentials(url) + SIGNING_ITEM_MARKER + ",".join(quote(part, safe=":/") for part in parts)

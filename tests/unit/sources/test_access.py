@@ -115,6 +115,17 @@ def test_presigned_href_is_stored_unsigned_and_signed_again_from_its_item(server
     assert ArchiveAccess(server.create_source()).authorize(href)[0].endswith("X-Amz-Signature=fresh")
 
 
+def test_hrefs_that_differ_only_in_their_token_stay_distinct(server):
+    item = create_item("a")
+    item["assets"] = {key: {"href": f"/download?token={key}-secret"} for key in ("red", "nir")}
+    server.items, server.files["/collections/c/items/a"] = [item], item
+    (scene,) = list_scenes(server.create_source(), bands=["red", "nir"])
+    access = ArchiveAccess(server.create_source())
+    assert "secret" not in repr(scene)
+    for granule in scene.bands:
+        assert access.authorize(granule.href)[0] == f"{server.url}/download?token={granule.asset}-secret"
+
+
 @pytest.mark.parametrize(
     ("url", "expected_url"),
     [

@@ -134,6 +134,14 @@ def test_names_of_files_without_stac(store, tmp_path, source, name, expected_id,
     )
 
 
+def test_red_of_another_origin_is_no_offset_evidence(store, tmp_path, server):
+    item_id, properties = "S2A_32TPR_20240601_0_L2A", {"earthsearch:boa_offset_applied": False}
+    server.items, source = [create_item(item_id, properties=properties)], server.create_source()
+    records = store.import_path(source, write_item(tmp_path, create_item(item_id), ["red"]))
+    (scene,) = list_scenes(source, imports=records, bands=["red", "nir"])
+    assert scene.bands[0].href and scene.offset_evidence[0].href == ""
+
+
 def test_band_names_and_scales_come_from_the_file(store, tmp_path):
     with rasterio.open(write_raster(tmp_path / "s1_20240601_stack.tif", 1, count=2), "r+") as dataset:
         dataset.descriptions, dataset.scales = ("vv", "vh"), (0.5, 0.25)
@@ -153,6 +161,8 @@ def truncate_file(path):
         (lambda path: write_raster(path / "a_20240601.tif", 1), "1 files belong to no band"),
         (lambda path: write_raster(path / "S2A_MSIL1C_20240601_B04.tif", 1), "Level-1"),
         (lambda path: write_raster(path / "a_20240601_B04.tif", 1, crs=None), "has no CRS"),
+        (lambda path: write_raster(path / "a_20240601_B04.tif", 0.1, dtype="float32"), "of float32"),
+        (lambda path: write_raster(path / "a_20240601_B04.tif", 1, count=3), "has 3 band"),
         (lambda path: truncate_file(write_raster(path / "a_20240601_B04.tif", 1)), "not a complete"),
         (lambda path: [write_raster(path / name / "a_20240601_B04.tif", 1) for name in "xy"], "are both"),
         (lambda path: write_item(path, create_item("a", None), ["red"]), "neither datetime"),

@@ -59,8 +59,10 @@ class Profile(ABC):
         """Return the asset key and band index of `band`, or of the mask's asset. `item` may lack the key."""
 
     @abstractmethod
-    def get_conversion(self, item: Item, band: str, asset: Asset, band_index: int) -> Conversion:
-        """Return the conversion of `band`, which is stored in `asset`."""
+    def get_conversion(
+        self, item: Item, processing: Processing, band: str, asset: Asset, band_index: int
+    ) -> Conversion:
+        """Return the conversion of `band`, which is stored in `asset`. `processing` is that of `item`."""
 
     def locate_mask(self, item: Item) -> tuple[str, int]:
         """Like `locate_band`, for the mask."""

@@ -3,7 +3,7 @@
 import re
 
 from nearcube.errors import InvalidRequestError
-from nearcube.sources.profiles.base import Conversion, Profile
+from nearcube.sources.profiles.base import Conversion, Processing, Profile
 from nearcube.sources.stac import Asset, Band, Item
 from nearcube.spec.source import BandDefinition, Definition
 
@@ -52,7 +52,9 @@ class GenericProfile(Profile):
             return _locate_by_number(item, match[1], int(match[2]))
         return _locate_by_name(item, band)
 
-    def get_conversion(self, item: Item, band: str, asset: Asset, band_index: int) -> Conversion:
+    def get_conversion(
+        self, item: Item, processing: Processing, band: str, asset: Asset, band_index: int
+    ) -> Conversion:
         scale, offset, nodata = asset.get_conversion(band_index, item.properties)
         definition = self._bands.get(band) or BandDefinition(band)
         return Conversion(

@@ -70,12 +70,16 @@ class Sentinel2Profile(Profile):
             return processing
         return Processing(f"{match[1]}.{match[2]}", processing.time or match[3] or "", processing.sequence)
 
-    def get_conversion(self, item: Item, band: str, asset: Asset, band_index: int) -> Conversion:
+    def get_conversion(
+        self, item: Item, processing: Processing, band: str, asset: Asset, band_index: int
+    ) -> Conversion:
         scale, declared_offset, nodata = asset.get_conversion(band_index, item.properties)
-        offset, is_doubtful = self._decide_offset(item, asset, declared_offset)
+        offset, is_doubtful = self._decide_offset(item, processing.version, asset, declared_offset)
         return Conversion(scale or _SCALE, offset, nodata or 0.0, is_doubtful)
 
-    def _decide_offset(self, item: Item, asset: Asset, declared: float | None) -> tuple[float, bool]:
+    def _decide_offset(
+        self, item: Item, baseline: str, asset: Asset, declared: float | None
+    ) -> tuple[float, bool]:
         if declared is not None and abs(declared) >= 1:  # Copied from BOA_ADD_OFFSET, in stored units.
             declared /= 10_000
         # Earth Search shifts only its COGs; JPEG 2000 assets are the original files.
@@ -83,7 +87,7 @@ class Sentinel2Profile(Profile):
         is_applied = None if is_original else item.properties.get("earthsearch:boa_offset_applied")
         if self._boa_offset == "absent" or is_applied is True:
             return 0.0, False
-        has_offset = _has_offset(self.get_processing(item).version)
+        has_offset = _has_offset(baseline)
         if self._boa_offset == "present":
             return declared or (0.0 if has_offset is False else _OFFSET), False
         if declared == 0 or (declared is None and has_offset is False):
