@@ -15,6 +15,7 @@ from xml.sax.saxutils import escape
 import imagecodecs
 import numpy as np
 import pyproj
+import zstandard
 from numpy.typing import NDArray
 
 from nearcube.spec.cells import GeoBox
@@ -23,7 +24,11 @@ TILE_SIZE = 512
 TileIndex = tuple[int, int]  # Row, column.
 Tile = NDArray[Any]  # (row, column, layer).
 
-_DEFLATE_LEVEL = 3
+_DEFLATE, _ZSTANDARD = 8, 50000  # Values of the Compression field.
+_COMPRESSORS: dict[int, Callable[[Any], Any]] = {
+    _DEFLATE: lambda tile: imagecodecs.deflate_encode(tile, level=3),
+    _ZSTANDARD: lambda tile: zstandard.compress(tile, 1),
+}
 _FIELD_TYPES = {"|S1": 2, "<u2": 3, "<u4": 4, "<f8": 12, "<u8": 16}
 _SAMPLE_FORMATS = {"u": 1, "i": 2, "f": 3}
 _LAYOUT = (
@@ -45,6 +50,7 @@ class RasterProfile:
     tags: dict[str, str]
     colors: dict[int, tuple[int, ...]]  # RGB by pixel value; requires one layer of uint8 or uint16.
     tile_size: int = TILE_SIZE  # A multiple of 16.
+    compression: int = _DEFLATE
 
     def create_tile(self) -> Tile:
         """Return a tile of nodata."""
@@ -94,7 +100,7 @@ def encode_cog(
     dtype = array.dtype.newbyteorder("<")
     palette = dict(colors or {}) if pixels.shape[2] == 1 and dtype.name in ("uint8", "uint16") else {}
     names = tuple(layer_names) or (None,) * pixels.shape[2]
-    profile = RasterProfile(geobox, dtype, nodata, names, dict(tags or {}), palette, size)
+    profile = RasterProfile(geobox, dtype, nodata, names, dict(tags or {}), palette, size, _ZSTANDARD)
 
     def render_tile(index: TileIndex) -> Tile:
         window = pixels[index[0] * size :, index[1] * size :][:size, :size]
@@ -131,7 +137,7 @@ def _write_cog(
                 tile[row * half :, column * half :][:half, :half] = child[::2, ::2]
         if tile is not None:
             level.spool_offsets[index] = spool.tell()
-            level.sizes[index] = spool.write(imagecodecs.deflate_encode(tile, level=_DEFLATE_LEVEL))
+            level.sizes[index] = spool.write(_COMPRESSORS[profile.compression](tile))
         return tile
 
     build_tile(levels[-1], (0, 0), spool)
@@ -174,7 +180,7 @@ def _create_fields(profile: RasterProfile, level: _Level) -> dict[int, NDArray[A
         256: np.array([level.width], "<u4"),  # ImageWidth.
         257: np.array([level.height], "<u4"),  # ImageLength.
         258: np.full(layer_count, 8 * profile.dtype.itemsize, "<u2"),  # BitsPerSample.
-        259: np.array([8], "<u2"),  # Compression: Deflate.
+        259: np.array([profile.compression], "<u2"),  # Compression.
         262: np.array([3 if profile.colors else 1], "<u2"),  # PhotometricInterpretation: palette or grey.
         277: np.array([layer_count], "<u2"),  # SamplesPerPixel.
         284: np.array([1], "<u2"),  # PlanarConfiguration: interleaved.
@@ -215,7 +221,8 @@ def _create_geotiff_fields(profile: RasterProfile) -> dict[int, NDArray[Any]]:
 
 @lru_cache(maxsize=256)
 def _is_geographic(epsg: int) -> bool:
-    return pyproj.CRS.from_epsg(epsg).is_geographic
+    is_utm = epsg // 100 in (326, 327)  # Spares each new process the opening of PROJ's database.
+    return not is_utm and pyproj.CRS.from_epsg(epsg).is_geographic
 
 
 def _encode_text(text: str) -> NDArray[Any]:

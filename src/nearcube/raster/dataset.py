@@ -91,7 +91,7 @@ class _ShardArray(BackendArray):
     def _decode_frame(self, frame: memoryview, plane: NDArray[Any]) -> None:
         values = plane.reshape(-1)
         stored = get_buffer("stored plane", values.shape, np.int16) if self._scale else values
-        imagecodecs.blosc_decode(frame, numthreads=1, out=stored.view(np.uint8))
+        imagecodecs.blosc_decode(frame, numthreads=1, out=stored.view(np.uint8))  # type: ignore[arg-type]
         if self._scale:
             decode_reflectance(stored, self._scale, values)
 
@@ -103,13 +103,14 @@ def open_cube(reader: ObjectReader) -> xarray.Dataset:
         raise NewerFormatError(
             f"cube {reader.path} has format version {version}, but this release reads up to {FORMAT_VERSION}"
         )
-    bands, coordinates = {}, {}
+    bands: dict[str, xarray.Variable] = {}
+    coordinates: dict[str, xarray.Variable] = {}
     for name, metadata in group.consolidated_metadata.metadata.items():
         encoding_names: tuple[str, ...] = _ENCODING_ATTRIBUTES
         data: Any
         if len(metadata.shape) == 3:
             data = indexing.LazilyIndexedArray(_ShardArray(reader, name, metadata))
-            data = indexing.MemoryCachedArray(indexing.CopyOnWriteArray(data))
+            data = indexing.MemoryCachedArray(indexing.CopyOnWriteArray(data))  # type: ignore[no-untyped-call]
         else:
             chunk = reader.read_file(f"{name}/c" + "/0" * len(metadata.shape)) if all(metadata.shape) else b""
             data = np.frombuffer(chunk, metadata.data_type).reshape(metadata.shape).copy()

@@ -74,7 +74,7 @@ class Layer(Record, frozen=True):
 
         rows = list_axis_blocks(row, row + height, self.header.height)
         columns = list_axis_blocks(column, column + width, self.header.width)
-        return np.add.outer(rows * np.uint32(self.block_column_count), columns).ravel()
+        return (rows[:, None] * np.uint32(self.block_column_count) + columns).ravel()
 
 
 def choose_block_size(source_block_height: int, source_block_width: int) -> int:

@@ -25,7 +25,7 @@ def get_sample_type(dtype: str) -> np.dtype[Any]:
 def encode_blocks(
     layer: Layer, pixels: NDArray[Any], row: int = 0, column: int = 0, ids: ArrayLike | None = None
 ) -> Blocks:
-    """Encode the blocks `ids`, by default all that lie in `pixels`: the window of `layer` at `row`, `column`."""
+    """Encode the blocks `ids` (by default all) in `pixels`, the window of `layer` at `row`, `column`."""
     size = layer.block_size
     pixels = pixels[: layer.header.height - row, : layer.header.width - column]
     block_ids = layer.list_window_blocks(row, column, *pixels.shape)

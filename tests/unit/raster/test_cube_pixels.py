@@ -1,4 +1,4 @@
-"""Cube pixels against the reference implementation, always built from the smallest packs that a fill makes."""
+"""Cube pixels against the reference implementation, built from the smallest packs that a fill makes."""
 
 import numpy as np
 import pytest
