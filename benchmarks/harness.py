@@ -20,7 +20,7 @@ import psutil
 import nearcube
 from benchmarks import max_ndvi_model
 from benchmarks.processes import ProcessTree
-from tests.support.oracle import build_expected_cube, list_differences
+from tests.support.oracle import build_expected_cube, get_tolerance, list_differences
 
 SOURCE_NAME = "simulated"
 NEARCUBE_COMMAND = (sys.executable, "-m", "nearcube")
@@ -155,7 +155,7 @@ class AnswerChecker:
             ),
         )
         if key not in self._cubes:
-            self._cubes[key] = build_expected_cube(self._items, geobox, request)
+            self._cubes[key] = build_expected_cube(self._items, geobox, request, self._options.cores)
         return self._cubes[key]
 
     def check_cell(self, cell, request, cube, max_ndvi=None, *, has_clear_count=True):
@@ -163,8 +163,7 @@ class AnswerChecker:
         expected = self.get_expected_cube(cell.geobox, request)
         if not has_clear_count:
             expected = dataclasses.replace(expected, clear_count=None)
-        # The product sums bilinear weights in float32, and the oracle in float64.
-        differences = list_differences(cube, expected, tolerance=int(request.get("resampling") == "bilinear"))
+        differences = list_differences(cube, expected, get_tolerance(request))
         assert not differences, (cell.cell_id, differences)
         if max_ndvi is not None:
             expected_ndvi = max_ndvi_model.compute_max_ndvi(expected.bands["B04"], expected.bands["B08"])

@@ -13,6 +13,7 @@ import nearcube
 from nearcube.simulator.archive import start_archive
 from nearcube.simulator.settings import Imagery
 from tests.support import oracle
+from tests.support.archive import register_archive
 from tests.support.cluster import start_cluster
 
 pytestmark = pytest.mark.filterwarnings("ignore:Use `@` matmul:PendingDeprecationWarning")
@@ -66,16 +67,7 @@ class PixelFixture:
         """Build the base request with `changes`, and assert that every cell equals the oracle."""
         request = self.request | changes
         job = self.run_job(request)
-        # The product sums bilinear weights in float32, and the oracle in float64.
-        tolerance = int(request.get("resampling") == "bilinear")
-        differences = []
-        for cell in job.list_cells():
-            expected = oracle.build_expected_cube(items or self.items, cell.geobox, request)
-            assert all(np.isfinite(values).any() for values in expected.bands.values())
-            cube = job.open_cube(cell.cell_id)
-            differences += [
-                f"{cell.cell_id} {text}" for text in oracle.list_differences(cube, expected, tolerance)
-            ]
+        differences = oracle.list_job_differences(job, job.list_cells(), items or self.items, request)
         assert not differences, "\n".join(differences)
         return job
 
@@ -84,8 +76,7 @@ class PixelFixture:
 def pixels(tmp_path_factory):
     directory = tmp_path_factory.mktemp("pixels")
     with start_archive(IMAGERY) as archive, start_cluster(directory / "cluster") as cluster:
-        location = "--url", archive.url, "--collection", archive.collection, "--profile", archive.profile
-        cluster.run_cli("source", "add", "simulated", *location)
+        register_archive(cluster, archive)
         with nearcube.Client(config=cluster.config_path) as client:
             yield PixelFixture(client, archive, directory)
 

@@ -21,6 +21,12 @@ def archive(shared_archive):
     return shared_archive
 
 
+def register_archive(cluster, archive):
+    """Add `archive` to a `LocalCluster` as the source "simulated"."""
+    location = "--url", archive.url, "--collection", archive.collection, "--profile", archive.profile
+    cluster.run_cli("source", "add", "simulated", *location)
+
+
 def count_repeated_bytes(transfers):
     """Return how many of the bytes sent in `transfers` had been sent before."""
     covered_ends = defaultdict(int)

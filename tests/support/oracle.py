@@ -8,6 +8,7 @@ import datetime
 import math
 import warnings
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import lru_cache
 
@@ -51,6 +52,7 @@ def project_pixel_centres(geobox, epsg):
     x, y = np.meshgrid(
         geobox.left + (np.arange(geobox.width) + 0.5) * geobox.resolution,
         geobox.top - (np.arange(geobox.height) + 0.5) * geobox.resolution,
+        sparse=epsg == geobox.epsg,
     )
     return (x, y) if epsg == geobox.epsg else get_transformer(geobox.epsg, epsg).transform(x, y)
 
@@ -88,8 +90,9 @@ class SourceWindow:
 
     def sample_bilinear(self, pixels, is_usable):
         total = weight_total = 0
-        for rows, row_weights in list_neighbours(self.rows):
-            for columns, column_weights in list_neighbours(self.columns):
+        row_neighbours, column_neighbours = map(list_neighbours, np.broadcast_arrays(self.rows, self.columns))
+        for rows, row_weights in row_neighbours:
+            for columns, column_weights in column_neighbours:
                 weights = row_weights * column_weights * is_usable[rows, columns]
                 total += weights * np.nan_to_num(pixels[rows, columns])
                 weight_total += weights
@@ -220,7 +223,7 @@ def fill_gaps(values, dates, max_gap):
     return is_gap & ~np.isnan(values)
 
 
-def build_expected_cube(items, geobox, request):
+def build_expected_cube(items, geobox, request, thread_count=1):
     """Return the cube of the cell `geobox` for `request`, a dict with canonical band names."""
     start, end = (datetime.date.fromisoformat(str(request["dates"][key])) for key in ("start", "end"))
     all_days = [start + datetime.timedelta(index) for index in range((end - start).days + 1)]
@@ -234,19 +237,26 @@ def build_expected_cube(items, geobox, request):
     shape = (len(steps), geobox.height, geobox.width)
     bands = {name: np.full(shape, np.nan, np.float32) for name in request["bands"]}
     cube = ExpectedCube(list(steps), bands, np.zeros(shape, int) if composite else None, set())
-    with rasterio.Env(GDAL_DISABLE_READDIR_ON_OPEN="EMPTY_DIR"), warnings.catch_warnings():
-        warnings.simplefilter("ignore", RuntimeWarning)  # All-NaN slices and divisions by zero give nodata.
-        for step, days in enumerate(steps.values()):
+
+    def build_step(step, days):
+        with rasterio.Env(GDAL_DISABLE_READDIR_ON_OPEN="EMPTY_DIR", CPL_VSIL_CURL_NON_CACHED="/vsicurl/"):
             mosaics = [mosaic_day(day_items, geobox, request, cube.used_assets) for day_items in days]
-            for name, values in bands.items():
-                stack = np.array([planes[name] for planes, _ in mosaics], float)
-                if len(stack) == 1:
-                    values[step] = stack[0]
-                elif len(stack):
-                    reduce_stack = np.nanmean if composite.get("method") == "mean" else np.nanmedian
-                    values[step] = round_to_stored(reduce_stack(stack, axis=0))
-            if composite:
-                cube.clear_count[step] = sum(is_clear for _, is_clear in mosaics)
+        for name, values in bands.items():
+            stack = np.array([planes[name] for planes, _ in mosaics], float)
+            if len(stack) == 1:
+                values[step] = stack[0]
+            elif len(stack):
+                reduce_stack = np.nanmean if composite.get("method") == "mean" else np.nanmedian
+                values[step] = round_to_stored(reduce_stack(stack, axis=0))
+        if composite:
+            cube.clear_count[step] = sum(is_clear for _, is_clear in mosaics)
+
+    # All-NaN slices and divisions by zero give nodata.
+    with (
+        warnings.catch_warnings(action="ignore", category=RuntimeWarning),
+        ThreadPoolExecutor(thread_count) as executor,
+    ):
+        list((executor.map if thread_count > 1 else map)(build_step, range(len(steps)), steps.values()))
     if max_gap := request.get("gap_fill", {}).get("max_gap"):
         cube.filled = {name: fill_gaps(values, cube.dates, max_gap) for name, values in bands.items()}
     return cube
@@ -276,3 +286,21 @@ def list_differences(dataset, expected, tolerance=0):
                 f"at {index} it is {values[index]}, expected {expected_values[index]}"
             )
     return differences
+
+
+def get_tolerance(request):
+    """Return the allowed error in stored units. The product sums bilinear weights in float32."""
+    return int(request.get("resampling") == "bilinear")
+
+
+def list_job_differences(job, cells, items, request):
+    """Describe how the cubes of `cells` in `job` differ from the expected ones."""
+    return [
+        f"{cell.cell_id} {difference}"
+        for cell in cells
+        for difference in list_differences(
+            job.open_cube(cell.cell_id),
+            build_expected_cube(items, cell.geobox, request),
+            get_tolerance(request),
+        )
+    ]
