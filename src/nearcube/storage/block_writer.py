@@ -15,7 +15,7 @@ _free_buffers: list[memoryview] = []
 
 
 class BlockWriter:
-    """Writes a new file. With `is_direct`, whole blocks bypass the page cache if the file system allows it."""
+    """Writes a new file. With `is_direct`, whole blocks bypass the page cache where that is supported."""
 
     def __init__(self, path: str | os.PathLike[str], is_direct: bool = False) -> None:
         self._file = io.FileIO(path, "x")

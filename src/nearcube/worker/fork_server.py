@@ -20,9 +20,16 @@ from nearcube.service.logs import configure_logging
 from nearcube.worker.task_runner import serve_tasks
 
 
+def _reap_workers(*_signal_arguments: object) -> None:
+    # Ignoring SIGCHLD would reap them too, but would drop their CPU time from the process accounting.
+    with suppress(ChildProcessError):
+        while os.waitpid(-1, os.WNOHANG)[0]:
+            pass
+
+
 def serve_forks(control: socket.socket) -> None:
     """Fork workers until `control` closes."""
-    signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel reaps them.
+    signal.signal(signal.SIGCHLD, _reap_workers)
     control.sendall(b"1")
     while descriptors := socket.recv_fds(control, 1, 1)[1]:
         with socket.socket(fileno=descriptors[0]) as connection:
