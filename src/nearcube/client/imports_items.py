@@ -85,8 +85,8 @@ class ItemFinder:
             raster, scale = self.rasters[path], asset.get_conversion(0, item.document["properties"])[0]
             if len(raster.bands) > 1 or (scale is None and raster.dtype not in ("uint16", "int16")):
                 raise InvalidRequestError(
-                    f"{path} has {len(raster.bands)} band(s) of {raster.dtype}, but {profile_name} expects one "
-                    "band that has 16-bit integers or a declared scale; use the profile generic"
+                    f"{path} has {len(raster.bands)} band(s) of {raster.dtype}, but {profile_name} expects "
+                    "one band that has 16-bit integers or a declared scale; use the profile generic"
                 )
 
     def _select_local_assets(self, document: dict[str, Any], item_path: Path) -> LocalItem:

@@ -7,6 +7,7 @@ import blake3
 import msgspec
 from msgspec.structs import replace
 
+from nearcube.errors import InvalidRequestError
 from nearcube.sources.hrefs import create_signing_href, remove_credentials, resolve_remote_href
 from nearcube.sources.imports import DERIVED_PROPERTY
 from nearcube.sources.profiles.base import Conversion, Profile
@@ -16,7 +17,6 @@ from nearcube.spec.scenes import Granule, Scene
 from nearcube.spec.source import Source
 
 PENDING_ETAG = ""  # Of a granule that has no version until the archive is asked for its ETag.
-_IDENTITY = Conversion(1.0, 0.0, None)
 
 
 def create_id(*parts: object) -> str:
@@ -66,12 +66,12 @@ class ItemReducer:
         red = self._create_granule(red_band)
         has_certain_offset = any(item.offset and not item.is_doubtful for item in self._conversions.values())
         # Imports can mix files of different origins in one scene. Red then proves nothing about the others.
-        if has_certain_offset or not self._conversions.get(red_band, _IDENTITY).is_doubtful:
-            red = self._create_absent_granule(red.asset)
+        if has_certain_offset or (red.href and not self._conversions[red_band].is_doubtful):
+            raise InvalidRequestError(
+                f"the item {self._item.id!r} mixes files whose offset is known with files whose offset is not; "
+                "import all of its bands from one product, or set the source's boa_offset"
+            )
         return red, self._create_granule(None)
-
-    def _create_absent_granule(self, key: str) -> Granule:
-        return Granule(create_id(self._scene_key, key, "absent"), key, "")
 
     def _find_asset(self, item: Item | None, band: str | None) -> tuple[str, int, Asset | None]:
         if item is None:
@@ -89,7 +89,8 @@ class ItemReducer:
         granule = self._create_listed_granule(band, key, index, listed) if listed else None
         imported_key, imported_index, imported = self._find_asset(self._imported, band)
         if imported is None:
-            return granule or self._create_absent_granule(key or imported_key)
+            key = key or imported_key
+            return granule or Granule(create_id(self._scene_key, key, "absent"), key, "")
         if granule and granule.checksum in (imported.checksum, *imported.checksums):
             return replace(granule, href=imported.href, size=imported.size, checksum=imported.checksum)
 
@@ -163,7 +164,7 @@ class ItemReducer:
         self, item: Item, band: str | None, asset: Asset, index: int
     ) -> tuple[float, float, float | None]:
         if band is None:
-            return _IDENTITY[:3]
+            return 1.0, 0.0, None
         processing = self.processing if item is self._item else self._profile.get_processing(item)
         conversion = self._conversions[band] = self._profile.get_conversion(
             item, processing, band, asset, index

@@ -138,8 +138,8 @@ def test_red_of_another_origin_is_no_offset_evidence(store, tmp_path, server):
     item_id, properties = "S2A_32TPR_20240601_0_L2A", {"earthsearch:boa_offset_applied": False}
     server.items, source = [create_item(item_id, properties=properties)], server.create_source()
     records = store.import_path(source, write_item(tmp_path, create_item(item_id), ["red"]))
-    (scene,) = list_scenes(source, imports=records, bands=["red", "nir"])
-    assert scene.bands[0].href and scene.offset_evidence[0].href == ""
+    with pytest.raises(InvalidRequestError, match="mixes files whose offset is known"):
+        list_scenes(source, imports=records, bands=["red", "nir"])
 
 
 def test_band_names_and_scales_come_from_the_file(store, tmp_path):
