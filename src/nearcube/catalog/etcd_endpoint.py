@@ -97,18 +97,22 @@ class EtcdEndpoint:
 
         If a member's ReadIndex message is dropped, as in an election, all its reads block for over 6 s.
         A slow read is therefore also sent through the Raft log, by a write in the branch that is never taken.
+        That is repeated at growing intervals, because a request forwarded to a dead leader is lost too.
         """
         reads = [rpc.RequestOp(request_range=rpc.RangeRequest(key=key)) for key in keys]
-        direct_read = asyncio.create_task(self.call(self.kv.Txn, rpc.TxnRequest(success=reads), timeout))
+        write = rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=reads[0].request_range.key))
+        request, delay = rpc.TxnRequest(success=reads), _READ_INDEX_TIMEOUT
+        attempts = []
         try:
-            await asyncio.wait([direct_read], timeout=_READ_INDEX_TIMEOUT)
-            if direct_read.done():
-                return direct_read.result()
-            write = rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=reads[0].request_range.key))
-            request = rpc.TxnRequest(success=reads, failure=[write])
-            return await wait_for_first_success([direct_read, self.call(self.kv.Txn, request, timeout)])
+            while True:
+                attempts.append(asyncio.create_task(self.call(self.kv.Txn, request, timeout)))
+                done, _ = await asyncio.wait(attempts, timeout=delay, return_when=asyncio.FIRST_COMPLETED)
+                if done:
+                    return done.pop().result()
+                request, delay = rpc.TxnRequest(success=reads, failure=[write]), 1.3 * delay
         finally:
-            discard_task(direct_read)
+            for attempt in attempts:
+                discard_task(attempt)
 
     async def probe_quorum(self, timeout: float) -> tuple[Any, bool]:
         """Return the header of a linearizable read, and whether the generation accepts clients."""

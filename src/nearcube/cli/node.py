@@ -12,6 +12,8 @@ from nearcube.client.connection import Connection, quote_segment
 from nearcube.cluster.configuration import read_configuration
 from nearcube.errors import ConflictError
 
+_FAILURE_DETECTION_TIMEOUT = 15.0  # A node that has just stopped still counts as running for a few seconds.
+
 app = typer.Typer(help="Start, drain and remove the machines of a cluster.", no_args_is_help=True)
 
 
@@ -55,7 +57,11 @@ def resume_node(name: str, as_json: JsonOption = False) -> None:
 @app.command("remove")
 def remove_node(name: str, as_json: JsonOption = False) -> None:
     """Remove a stopped node from the cluster's membership."""
-    Connection().call("DELETE", f"/v1/nodes/{quote_segment(name)}")
+    connection = Connection()
+    deadline = time.monotonic() + _FAILURE_DETECTION_TIMEOUT
+    while _get_node_state(connection, name) in ("up", "draining", "drained") and time.monotonic() < deadline:
+        time.sleep(0.5)
+    connection.call("DELETE", f"/v1/nodes/{quote_segment(name)}")
     print_result({"name": name, "state": "removed"}, as_json, f"{name} is removed.")
 
 

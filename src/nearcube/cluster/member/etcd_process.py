@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import os
 import secrets
 import subprocess
@@ -32,7 +33,6 @@ _FIXED_FLAGS = {
     "client-cert-auth": "true",
     "peer-client-cert-auth": "true",
     "logger": "zap",
-    "log-level": "error",
 }
 
 
@@ -50,6 +50,7 @@ class EtcdProcess:
         address = settings.get_address()
         self._flags: dict[str, object] = _FIXED_FLAGS | {
             "name": settings.name,
+            "log-level": "info" if logging.getLogger().isEnabledFor(logging.DEBUG) else "error",
             "listen-client-urls": f"https://{format_address(settings.bind_host, settings.client_port)}",
             "listen-peer-urls": f"https://{format_address(settings.bind_host, settings.peer_port)}",
             "advertise-client-urls": f"https://{address.client_address}",
