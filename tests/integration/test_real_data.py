@@ -151,7 +151,7 @@ def test_antimeridian(cluster, add_source, server, is_imported):
         region={"bbox": [179.8, 67.3, -179.8, 67.4]},
         dates={"start": "2023-05-30", "end": "2023-06-05"},
         bands=["red"],
-        grid={"resolution": 60, "cell_size": [200, 200]},
+        grid={"resolution": 60},  # Large enough to reach the narrow swath of the second pass.
         mask="none",
     )
     cubes = list_cubes(job)

@@ -68,7 +68,7 @@ class ItemReducer:
         # Imports can mix files of different origins in one scene. Red then proves nothing about the others.
         if has_certain_offset or (red.href and not self._conversions[red_band].is_doubtful):
             raise InvalidRequestError(
-                f"the item {self._item.id!r} mixes files whose offset is known with files whose offset is not; "
+                f"the item {self._item.id!r} mixes files whose offset is known with others; "
                 "import all of its bands from one product, or set the source's boa_offset"
             )
         return red, self._create_granule(None)

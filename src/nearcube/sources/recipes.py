@@ -24,6 +24,10 @@ def resolve_recipe(source: Source, request: Request) -> Recipe:
         name, inputs = _resolve_output(profile, requested_name.strip())
         check_input(name not in bands, f"bands: {requested_name!r} is a duplicate of {name!r}; remove one")
         bands[name] = OutputBand(name, tuple(source_bands.setdefault(b, len(source_bands)) for b in inputs))
+    for name in bands if request.gap_fill else ():
+        check_input(
+            f"{name}_filled" not in bands, f"bands: gap_fill uses the name '{name}_filled' for its flags"
+        )
     composite = request.composite
     return Recipe(
         start=request.dates.start,

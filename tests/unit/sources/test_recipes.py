@@ -49,6 +49,7 @@ def test_default_masks():
         (GENERIC, {"bands": ["../a"]}, "cannot name a cube variable"),
         (GENERIC, {"bands": ["time"]}, "cannot name a cube variable"),
         (GENERIC, {"mask": {"keep": [1]}}, "defines no mask"),
+        (GENERIC, {"bands": ["a", "a_filled"], "gap_fill": {"max_gap": 1}}, "for its flags"),
         (RADAR, {"bands": ["vvv"]}, "did you mean 'vv'"),
     ],
 )

@@ -8,7 +8,7 @@ from nearcube.sources.stac import Asset, Band, Item
 from nearcube.spec.source import BandDefinition, Definition
 
 _VARIABLE_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
-_RESERVED_NAMES = ("time", "x", "y", "spatial_ref", "clear_count", "filled", "zarr.json")
+_RESERVED_NAMES = ("time", "x", "y", "spatial_ref", "clear_count", "zarr.json")
 
 
 def check_band_name(name: str) -> None:
