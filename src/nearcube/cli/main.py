@@ -1,5 +1,6 @@
 """Entry point: assembles the commands and turns errors into exit statuses."""
 
+import gc
 import importlib
 import os
 import sys
@@ -60,3 +61,5 @@ def main() -> None:
     except (NearcubeError, OSError) as error:
         print_progress(f"Error: {error}")
         sys.exit(ExitStatus.INVALID_USAGE if isinstance(error, InvalidRequestError) else ExitStatus.ERROR)
+    finally:
+        gc.freeze()  # The collections at interpreter exit would take a fifth of a short command's CPU time.

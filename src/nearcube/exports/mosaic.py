@@ -1,6 +1,7 @@
 """One Cloud Optimized GeoTIFF from the raster predictions of all cells."""
 
 from collections import defaultdict
+from contextlib import closing
 from functools import lru_cache
 from itertools import product
 from pathlib import Path
@@ -41,10 +42,10 @@ def write_mosaic(path: Path, request: Request, predictions: PredictionSpool, opt
     geobox = mosaic_profile.select_geobox(cells[0].geobox, bounds[0], extent, epsg, options.resolution)
     profile = mosaic_profile.create_profile(geobox, cells, predictions, options)
     cells_by_tile = _index_cells(geobox, cells, bounds)
-    renderer = _TileRenderer(profile, predictions, region, cells[0].geobox)
-    write_sparse_cog(
-        path, profile, cells_by_tile, lambda index: renderer.render_tile(index, cells_by_tile[index])
-    )
+    with closing(_TileRenderer(profile, predictions, region, cells[0].geobox)) as renderer:
+        write_sparse_cog(
+            path, profile, cells_by_tile, lambda index: renderer.render_tile(index, cells_by_tile[index])
+        )
 
 
 def _index_cells(
@@ -78,6 +79,10 @@ class _TileRenderer:
             typical_cell.width * typical_cell.height * len(profile.layer_names) * profile.dtype.itemsize
         )
         self._read_cached_cell = lru_cache(max(_CELL_CACHE_BYTES // cell_bytes, 4))(self._read_cell)
+
+    def close(self) -> None:
+        """Free the cache now; its reference cycle would keep it in a long-lived worker."""
+        self._read_cached_cell.cache_clear()
 
     def render_tile(self, index: TileIndex, cells: list[CellResult]) -> Tile | None:
         mosaic = self._profile.geobox

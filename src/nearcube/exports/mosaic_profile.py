@@ -3,6 +3,7 @@
 import colorsys
 import json
 import math
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -89,46 +90,48 @@ def select_geobox(
 def create_profile(
     geobox: GeoBox, cells: list[CellResult], predictions: PredictionSpool, options: ExportOptions
 ) -> RasterProfile:
-    """Scan the predictions for a value type and a nodata value that represent every pixel exactly."""
+    """Return a profile whose value type and nodata value represent every predicted pixel exactly."""
     with predictions.open_raster(cells[0]) as dataset:
-        layer_names, declared_nodata = dataset.descriptions, dataset.nodata
-    dtypes: set[np.dtype[Any]] = set()
-    limits: set[int] = set()
+        layer_names, nodata = dataset.descriptions, dataset.nodata
+    encodings = set()
     classes: dict[int, ClassStyle] = {}
     for cell in cells:
         with predictions.open_raster(cell) as dataset:
             check_layer_names(cell, dataset, layer_names)
             merge_classes(classes, options.classes or read_classes(dataset))
-            dtypes.add(dtype := np.dtype(dataset.dtypes[0]))
-            if dtype.kind != "f":
-                values = dataset.read()
-                values = values if dataset.nodata is None else values[values != dtype.type(dataset.nodata)]
-                limits.update((int(values.min()), int(values.max())) if values.size else ())
-    dtype = np.result_type(*dtypes)
-    limits = limits.union(classes) or {0}
-    is_paletted = (
-        bool(classes)
-        and dtype.kind != "f"
-        and len(layer_names) == 1
-        and min(limits) >= 0
-        and max(limits) < 65535
-    )
-    if is_paletted:
-        dtype = np.min_scalar_type(max(limits))
-    dtype, nodata = _select_nodata(dtype, min(limits), max(limits), declared_nodata)
+            encodings.add((dataset.dtypes[0], str(dataset.nodata)))
+    dtype = np.result_type(*(name for name, _ in encodings))
+    is_paletted = bool(classes) and dtype.kind != "f" and len(layer_names) == 1
+    fits_palette = dtype == np.uint8 and classes.keys() <= set(range(256))
+    if dtype.kind == "f":
+        nodata = math.nan
+    elif len(encodings) == 1 and nodata is not None and (fits_palette or not is_paletted):
+        nodata = int(nodata)
+    else:
+        limits = {*classes, *_scan_value_limits(cells, predictions)} or {0}
+        is_paletted = is_paletted and min(limits) >= 0 and max(limits) < np.iinfo(np.uint16).max
+        dtype = np.min_scalar_type(max(limits)) if is_paletted else dtype
+        dtype, nodata = _select_nodata(dtype, min(limits), max(limits), nodata)
     names = {value: style.name for value, style in classes.items()}
     colors = {value: _select_color(style) for value, style in classes.items()} if is_paletted else {}
-    return RasterProfile(
-        geobox, dtype, nodata, layer_names, {CLASS_NAMES_TAG: json.dumps(names)} if names else {}, colors
-    )
+    tags = {CLASS_NAMES_TAG: json.dumps(names)} if names else {}
+    return RasterProfile(geobox, dtype, nodata, layer_names, tags, colors)
+
+
+def _scan_value_limits(cells: list[CellResult], predictions: PredictionSpool) -> Iterator[int]:
+    """Yield the minimum and the maximum of each cell's valid integers."""
+    for cell in cells:
+        with predictions.open_raster(cell) as dataset:
+            values = dataset.read()
+            values = values if dataset.nodata is None else values[values != int(dataset.nodata)]
+        if values.size:
+            yield from (int(values.min()), int(values.max()))
 
 
 def _select_nodata(
     dtype: np.dtype[Any], minimum: int, maximum: int, declared: float | None
 ) -> tuple[np.dtype[Any], float]:
     """Return a nodata value outside `minimum` to `maximum`, widening `dtype` if it has none."""
-    if dtype.kind == "f":
-        return dtype, math.nan
     limits = np.iinfo(dtype)
     exact_limit = 2**53  # Readers hold nodata as a double.
     for candidate in (declared, min(limits.max, exact_limit), max(limits.min, -exact_limit)):

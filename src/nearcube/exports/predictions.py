@@ -1,6 +1,7 @@
 """Random access to all predictions of a job, after one bulk read from each node."""
 
 import json
+import warnings
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
@@ -51,8 +52,12 @@ class PredictionSpool:
 
     @contextmanager
     def open_raster(self, cell: CellResult) -> Iterator[Any]:
-        """Open a cell's raster prediction with rasterio."""
-        with rasterio.MemoryFile(self.read_file(cell, RASTER_FILE)) as file, file.open("GTiff") as dataset:
+        """Open a cell's raster prediction with rasterio, without the slow lookup of its CRS."""
+        with (
+            warnings.catch_warnings(action="ignore", category=rasterio.errors.NotGeoreferencedWarning),
+            rasterio.MemoryFile(self.read_file(cell, RASTER_FILE)) as file,
+            file.open("GTiff", GEOREF_SOURCES="NONE") as dataset,
+        ):
             yield dataset
 
 
