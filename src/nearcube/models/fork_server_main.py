@@ -88,8 +88,9 @@ class _Server:
             process_control.raise_oom_score()
             signal.set_wakeup_fd(-1)
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-            for resource in (self._selector, self._listener, *self._wakeup_sockets, *self._clients.values()):
-                resource.close()
+            self._selector.close()
+            for connection in (self._listener, *self._wakeup_sockets, *self._clients.values()):
+                connection.close()
             with open(os.devnull) as null_device:
                 for target, source in enumerate((null_device.fileno(), log, log)):
                     os.dup2(source, target)
