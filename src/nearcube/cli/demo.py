@@ -25,7 +25,7 @@ def run_demo(
     ] = False,
     as_json: JsonOption = False,
 ) -> None:
-    """Build a crop map from a simulated archive on a temporary cluster."""
+    """Build a crop map from simulated imagery."""
     from nearcube.cli import demo_environment
 
     for signal_number in (

@@ -74,7 +74,7 @@ def sample_labels(
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Write a training table: the request's features at each labelled pixel."""
+    """Write the request's features at each labelled pixel."""
     from nearcube.client.export_options import select_format
 
     if select_format(path, labels) in ("tif", "stac"):

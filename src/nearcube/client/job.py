@@ -25,6 +25,7 @@ if TYPE_CHECKING:
     from nearcube.client.export import ExportSummary
 
 RECONNECT_TIMEOUT = 600.0  # Seconds for which `wait` tolerates a cluster that stopped answering.
+FIRST_CONNECT_TIMEOUT = 12.0  # The same, for a cluster that never answered: it may be restarting.
 _EVENT_TIMEOUT = 10.0  # The controller sends an event at least every 2 seconds.
 _RECONNECT_DELAY = 0.1
 
@@ -66,7 +67,10 @@ class Job:
                     if event_time > deadline:
                         break
             except UnavailableError as error:
-                if isinstance(error, ClusterDownError) or time.monotonic() > event_time + RECONNECT_TIMEOUT:
+                retry_timeout = (
+                    FIRST_CONNECT_TIMEOUT if isinstance(error, ClusterDownError) else RECONNECT_TIMEOUT
+                )
+                if time.monotonic() > event_time + retry_timeout:
                     raise
             if is_final:
                 return

@@ -53,7 +53,7 @@ def write_geopackage(path: Path, layer_name: str, reader: pyarrow.RecordBatchRea
 
     if len(reader.schema) > _MAX_GEOPACKAGE_COLUMNS:
         raise InvalidRequestError(f"{len(reader.schema)} columns are too many for a GeoPackage; use .parquet")
-    names = _create_unique_names(reader.schema.names, ["fid", "geom"])
+    names = _create_unique_names(reader.schema.names, ["fid"])
     schema = pyarrow.schema(zip(names, reader.schema.types, strict=True))
     pyogrio.write_arrow(
         pyarrow.RecordBatchReader.from_batches(schema, (batch.rename_columns(names) for batch in reader)),
@@ -63,6 +63,7 @@ def write_geopackage(path: Path, layer_name: str, reader: pyarrow.RecordBatchRea
         geometry_name="geometry",
         geometry_type="Unknown",
         crs="EPSG:4326",
+        layer_options={"GEOMETRY_NAME": "geometry"},
     )
 
 

@@ -1,5 +1,7 @@
 """The job commands and their Python equivalents, against a real cluster."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import geopandas
 import numpy as np
 import pytest
@@ -79,6 +81,19 @@ def test_job_outlives_a_wait_timeout_and_can_be_cancelled_and_deleted(deployment
     deployment.cluster.run_cli("delete", job.id)
     with pytest.raises(NotFoundError):
         job.get_status()
+
+
+def test_wait_survives_a_controller_restart(deployment):
+    deployment.archive.set_conditions(search_outage=True)
+    try:
+        statuses = deployment.client.submit(deployment.write_request("restart"), trial=1).follow_status(300)
+        assert next(statuses).state == "planning"
+        deployment.cluster.kill_daemon("controller0")
+    finally:
+        deployment.archive.reset_state()
+    with ThreadPoolExecutor() as executor:
+        executor.submit(deployment.cluster.start)
+        assert list(statuses)[-1].state == "done"
 
 
 def test_pinned_request_reproduces_the_stamps_while_the_archive_is_down(deployment):

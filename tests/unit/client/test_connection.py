@@ -87,6 +87,7 @@ def test_wait_resumes_a_broken_stream_and_shows_the_archive_state(server, capsys
 
 def test_wait_reports_a_cluster_that_is_down(refusing_url, monkeypatch):
     monkeypatch.setattr(connection, "CONNECT_RETRY_TIMEOUT", 0.1)
+    monkeypatch.setattr("nearcube.client.job.FIRST_CONNECT_TIMEOUT", 0.3)
     with pytest.raises(connection.ClusterDownError, match=f"Cannot connect to the cluster at {refusing_url}"):
         nearcube.Client(refusing_url, "t").get_job("j").wait()
 
