@@ -18,6 +18,8 @@ from benchmarks.workloads import PRODUCTS, create_pixel_workload
 from nearcube.simulator.bands import BANDS
 
 PEERS = ("odc_dask", "source_major")
+# Makes glibc reuse large buffers instead of faulting in new pages. See journal/peers.md.
+PEER_ENVIRONMENT = ("MALLOC_MMAP_MAX_=0", "MALLOC_TRIM_THRESHOLD_=8000000000", "MALLOC_ARENA_MAX=1")
 
 
 def list_local_items(archive, cache_directory):
@@ -56,7 +58,7 @@ def measure_peer(options, session, peer, items, cells, request):
         )
         (directory / "job.json").write_text(json.dumps(job._asdict()))
         command = [sys.executable, "-m", f"benchmarks.peers.{peer}", directory / "job.json"]
-        usage = measure_command(command, options.pinned_cores)
+        usage = measure_command(["env", *PEER_ENVIRONMENT, *command], options.pinned_cores)
         usage["written_mb"] = harness.measure_megabytes(directory)
         check_peer_output(directory, session.checker, cells, request)
     return usage

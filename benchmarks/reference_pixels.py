@@ -1,13 +1,17 @@
 """Builds of full-size cells (600 x 550 px, 12 bands), as every-date cubes and as monthly medians.
 
-The parts are: `one_node` (first touch, resident, cold page cache, one cell), `two_nodes` (resident, with the
-second copy) and `long_series` (worker memory for a 2 GB cube, and adding a month to 18).
+The parts are `one_node` (first touch, resident, cold page cache, one cell), `two_nodes` (resident builds with
+and without a second copy, alternately) and `long_series` (worker memory for a 2 GB cube, and adding a month
+to 18).
 """
+
+import itertools
 
 from benchmarks import harness
 from benchmarks.session import add_workload_options, compute_ratios, start_session
 from benchmarks.workloads import MONTHLY, PRODUCTS, create_pixel_workload
 
+MAX_TWO_NODE_SIDE = 7  # Keeps two tile stores and two copies of the every-date cubes near 20 GB.
 LONG_SERIES_DATE_COUNT = 263  # Every 2.2 days until the end of July 2025; the cube has 2.08 GB.
 
 
@@ -31,14 +35,18 @@ def measure_one_node(options):
 
 
 def measure_two_nodes(options):
-    workload = create_pixel_workload(options.seed, options.side, options.dates, pooled=True)
-    with start_session(options, workload, node_count=2) as session:
-        session.cluster.measure_job(workload.request, prefetch=True)
-        session.cluster.sync_files()
-        for product in options.products * options.repeats:
-            session.measure_build(f"{product}.resident", workload.request | PRODUCTS[product])
+    side = min(options.side, MAX_TWO_NODE_SIDE)
+    workload = create_pixel_workload(options.seed, side, options.dates, pooled=True)
+    with start_session(options, workload) as one_node, start_session(options, workload, 2) as two_nodes:
+        for session in (one_node, two_nodes):
+            session.cluster.measure_job(workload.request, prefetch=True)
+            session.cluster.sync_files()
+        for product, session in itertools.product(options.products * options.repeats, (one_node, two_nodes)):
+            session.measure_build(product, workload.request | PRODUCTS[product])
             session.cluster.delete_results()
-        return session.summarize_runs()
+        one_copy, two_copies = one_node.summarize_runs(), two_nodes.summarize_runs()
+    ratios = {product: compute_ratios(two_copies[product], one_copy[product]) for product in one_copy}
+    return {"cells": side**2, "one_copy": one_copy, "two_copies": two_copies, "ratios": ratios}
 
 
 def measure_long_series(options):
@@ -70,13 +78,7 @@ def main():
     add_workload_options(parser)
     parser.add_argument("--parts", nargs="+", choices=PARTS, default=list(PARTS), help="parts to run")
     options = harness.parse_options(parser)
-    results = {part: PARTS[part](options) for part in options.parts}
-    if results.keys() >= {"one_node", "two_nodes"}:
-        results["second_copy_ratios"] = {
-            name: compute_ratios(summary, results["one_node"][name])
-            for name, summary in results["two_nodes"].items()
-        }
-    harness.print_report(options, results)
+    harness.print_report(options, {part: PARTS[part](options) for part in options.parts})
 
 
 if __name__ == "__main__":

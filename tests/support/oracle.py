@@ -77,7 +77,7 @@ class SourceWindow:
         self.rows, self.columns = self.locate_points(x, y)
 
     def locate_points(self, x, y):
-        return (self.top - y) / self.resolution + 1e-8, (x - self.left) / self.resolution + 1e-8
+        return (self.top - y) / self.resolution, (x - self.left) / self.resolution
 
     def get_pixel_centres(self):
         rows, columns = np.indices(self.pixels.shape) + 0.5
@@ -86,7 +86,7 @@ class SourceWindow:
     def sample_nearest(self, pixels, points=None):
         """Return `pixels`, which are on this window's grid, at `points` or at the cell's pixel centres."""
         rows, columns = self.locate_points(*points) if points else (self.rows, self.columns)
-        return pixels[rows.astype(int), columns.astype(int)]
+        return pixels[(rows + 1e-8).astype(int), (columns + 1e-8).astype(int)]
 
     def sample_bilinear(self, pixels, is_usable):
         total = weight_total = 0
@@ -289,8 +289,16 @@ def list_differences(dataset, expected, tolerance=0):
 
 
 def get_tolerance(request):
-    """Return the allowed error in stored units. The product sums bilinear weights in float32."""
-    return int(request.get("resampling") == "bilinear")
+    """Return the allowed error in stored units.
+
+    The product sums bilinear weights in float32, which can change a value by 1. A later step that rounds half
+    to even can double that: 0.5 becomes 0, and 1.5 becomes 2.
+    """
+    if request.get("resampling") != "bilinear":
+        return 0
+    return (
+        2 if isinstance(request.get("composite"), dict) or request.get("gap_fill", {}).get("max_gap") else 1
+    )
 
 
 def list_job_differences(job, cells, items, request):
