@@ -91,7 +91,18 @@ a sidecar are rewritten. Checking everything before the first upload costs one m
 that bad input changes nothing. Truncation is found by reading the last block, not by decoding the file.
 
 Importing 16 files, 1.0 GB, into one node took 6.0, 5.0 and 4.4 s, with 3.6 to 3.9 CPU-s in the client and at
-least 0.7 s of start-up. `dd conv=fsync` of the same bytes took 2.1 s. This was not optimized further.
+least 0.7 s of start-up. `dd conv=fsync` of the same bytes took 2.1 s. A fifth of the bytes cost the client
+the same CPU time, which showed that the cost was fixed, not hashing as first assumed.
+
+| Client CPU-s for 60 files, about 210 MB; cumulative, load 70 | GeoTIFF | JPEG 2000 |
+|---|---|---|
+| First version | 3.98, 3.88, 3.97 | 8.47, 9.85, 9.89 |
+| One OpenBLAS thread, in place of 32 that spin after NumPy's import | 2.99, 2.59, 2.73 | 7.45, 7.19, 7.18 |
+| Small files joined in memory, not in a temporary file (within noise) | 2.31, 2.79, 2.91 | 6.40, 6.73, 7.20 |
+| JPEG 2000 checked by its end marker, not by decoding the last tile | 2.68, 2.18, 2.42 | 3.68, 3.53, 3.71 |
+
+Wall time stayed at 2 to 4 s throughout on the overloaded machine. Imports of modules and the opening of each
+file are the largest remaining parts of the profile.
 
 ## What was checked against documents
 

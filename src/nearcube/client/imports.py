@@ -24,6 +24,8 @@ from nearcube.spec.request_values import suggest_name
 from nearcube.spec.source import Source
 from nearcube.storage.remote import RemoteObjects
 
+BlobUploader = Callable[[bytes | Path], str]  # Returns the object id.
+
 _THREAD_COUNT = 8
 _MAX_PACKED_BYTES = 32 << 20  # Files share a blob up to this size. A larger file is uploaded without a copy.
 _RECORD_BATCH_SIZE = 100
@@ -71,14 +73,14 @@ def import_imagery(
     return local_import.summary
 
 
-def _create_uploader(connection: Connection) -> Callable[[Path], str]:
-    """Return a function that stores a file through the nodes in turn and returns its object id."""
+def _create_uploader(connection: Connection) -> BlobUploader:
+    """Return a function that stores blobs through the nodes in turn."""
     urls = [node["url"] for node in connection.call("GET", "/v1/cluster")["nodes"] if node["state"] == "up"]
     if not urls:
         raise UnavailableError("no node is up; see `nearcube cluster status`")
     remote = RemoteObjects(connection.http)
     rotations = itertools.cycle([urls[index:] + urls[:index] for index in range(len(urls))])
-    return lambda path: remote.put_blob(next(rotations), path, "import").id
+    return lambda blob: remote.put_blob(next(rotations), blob, "import").id
 
 
 class LocalImport:
@@ -108,11 +110,11 @@ class LocalImport:
         size = sum(path.stat().st_size for path in self._multihashes)
         self.summary = ImportSummary(len(self._items), len(files), size, dict(sorted(keys.items())), skipped)
 
-    def upload_items(self, upload_file: Callable[[Path], str]) -> Iterator[ImportRecord]:
+    def upload_items(self, upload_blob: BlobUploader) -> Iterator[ImportRecord]:
         """Upload blobs in parallel, and yield the record of each item whose files are stored."""
         blobs = [list(_group_into_blobs(item.paths)) for item in self._items]
         results = self._executor.map(
-            lambda paths: self._upload_blob(paths, upload_file), itertools.chain(*blobs)
+            lambda paths: self._upload_files(paths, upload_blob), itertools.chain(*blobs)
         )
         for item, item_blobs in zip(self._items, blobs, strict=True):
             yield _create_record(
@@ -139,24 +141,19 @@ class LocalImport:
             )
         return path, multihashes
 
-    def _upload_blob(self, paths: dict[str, Path], upload_file: Callable[[Path], str]) -> dict[str, Any]:
+    def _upload_files(self, paths: dict[str, Path], upload_blob: BlobUploader) -> dict[str, Any]:
         """Store `paths` as one blob, and return the fields that locate and identify each asset."""
         with tempfile.TemporaryDirectory(prefix="nearcube-import-") as directory:
             files = [
                 self._prepare_file(path, Path(directory, f"{i}.tif")) for i, path in enumerate(paths.values())
             ]
             sizes = [path.stat().st_size for path, _ in files]
-            blob_path = files[0][0]
-            if len(files) > 1:
-                blob_path = Path(directory, "blob")
-                with blob_path.open("wb") as blob:
-                    for path, multihashes in files:
-                        data = path.read_bytes()
-                        _check_unchanged(path, digest_bytes(data), multihashes)
-                        blob.write(data)
-            object_id = upload_file(blob_path)
             if len(files) == 1:
-                _check_unchanged(blob_path, object_id, files[0][1])
+                path, multihashes = files[0]
+                object_id = upload_blob(path)
+                _check_unchanged(path, object_id, multihashes)
+            else:
+                object_id = upload_blob(b"".join(itertools.starmap(_read_unchanged, files)))
         return {
             key: {
                 "href": create_import_href(object_id, sum(sizes[:index]), sizes[index]),
@@ -178,6 +175,12 @@ class LocalImport:
 def _check_unchanged(path: Path, digest: str, multihashes: dict[str, str]) -> None:
     if multihash.BLAKE3_PREFIX + digest not in multihashes.values():
         raise InvalidRequestError(f"{path} changed during the import; import it again")
+
+
+def _read_unchanged(path: Path, multihashes: dict[str, str]) -> bytes:
+    data = path.read_bytes()
+    _check_unchanged(path, digest_bytes(data), multihashes)
+    return data
 
 
 def _group_into_blobs(paths: dict[str, Path]) -> Iterator[dict[str, Path]]:

@@ -66,12 +66,20 @@ def inspect_raster(path: Path) -> RasterInfo:
     with _open_raster(path) as dataset:
         if not dataset.crs or dataset.transform.is_identity:
             raise InvalidRequestError(f"{path} has no CRS or no transform, in the file or in a sidecar")
-        dataset.read(window=Window(dataset.width - 1, dataset.height - 1, 1, 1))  # The file's last block.
+        if dataset.driver == "GTiff" or not _has_codestream_end(path):
+            dataset.read(window=Window(dataset.width - 1, dataset.height - 1, 1, 1))  # The last block.
         bands = list(map(_describe_band, dataset.descriptions, dataset.scales, dataset.offsets))
         needs_sidecars = _get_georeferencing(dataset) != internal_georeferencing
         return RasterInfo(
             dataset.crs, dataset.transform, dataset.shape, dataset.dtypes[0], bands, needs_sidecars
         )
+
+
+def _has_codestream_end(path: Path) -> bool:
+    """Return whether a JPEG 2000 file ends with the EOC marker, which coded data cannot contain."""
+    with path.open("rb") as file:
+        file.seek(-2, os.SEEK_END)
+        return file.read() == b"\xff\xd9"
 
 
 def _describe_band(name: str | None, scale: float, offset: float) -> dict[str, Any]:

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 import rasterio
+import rasterio.shutil
 
 from nearcube.client.imports import LocalImport
 from nearcube.errors import InvalidRequestError
@@ -26,10 +27,10 @@ class BlobStore(dict):
         with ThreadPoolExecutor(2) as executor:
             local_import = LocalImport(source, path, executor)
             self.summary = local_import.summary
-            return list(local_import.upload_items(self.upload_file))
+            return list(local_import.upload_items(self.upload_blob))
 
-    def upload_file(self, path):
-        data = path.read_bytes()
+    def upload_blob(self, blob):
+        data = blob if isinstance(blob, bytes) else blob.read_bytes()
         self[digest_bytes(data)] = data
         return digest_bytes(data)
 
@@ -178,6 +179,16 @@ def test_invalid_input_uploads_nothing(store, tmp_path, create_input, message):
     with pytest.raises(InvalidRequestError, match=message):
         store.import_path(SENTINEL2, tmp_path / "input")
     assert store == {}
+
+
+def test_truncated_jpeg2000_is_refused(store, tmp_path):
+    noise = np.random.default_rng(0).integers(1, 9000, (64, 64))
+    path = tmp_path / "a_20240601_B04.jp2"
+    rasterio.shutil.copy(write_raster(tmp_path / "noise.tif", noise), path, "JP2OpenJPEG")
+    assert len(store.import_path(SENTINEL2, path)) == 1
+    truncate_file(path)
+    with pytest.raises(InvalidRequestError, match="not a complete"):
+        store.import_path(SENTINEL2, path)
 
 
 def assert_same_raster(data, path):
