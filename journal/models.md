@@ -46,15 +46,16 @@ model. Warm runner, ms, one run each:
 | Model | First version | Now |
 |---|---|---|
 | Example | 37 | unchanged |
-| Logistic regression, joblib | 90 | 71 |
+| Logistic regression, joblib | 90 | unchanged |
 | Logistic regression, ONNX | 210 | 86 |
-| Forest of 20 trees, joblib | 209 | 260 |
+| Forest of 20 trees, joblib | 209 | unchanged |
 | Forest of 20 trees, ONNX | 373 | 285 |
 
-The load rose from 30 to 40 between the columns; whether the joblib forest really became slower is not settled.
+The load rose from 30 to 40 between the columns.
 
-- Selecting valid pixels with a boolean index transposed every batch, about 19 ms a cell in the profile. Batches
-  now stay feature-major, and are not copied when every pixel is valid.
+- Tried and reverted: passing feature-major batches, to save a transposition of 19 ms a cell. The linear model
+  fell from 90 to 71 ms, but the forest's inference rose from 178, 181, 180 (copy included) to 207, 189, 211.
+  The copy is paid once and the strided reads by every tree, and real forests have more trees than this one.
 - onnxruntime runs a classifier's ZipMap node even when its output is not requested. Inference alone, linear and
   forest: 95 and 338 ms. With `only_execute_path_to_fetches`, which failed to help: 85 and 364. With the node
   removed: 18 and 280. It is now replaced by an identity at load.

@@ -76,8 +76,7 @@ class TabularModel:
             if not isinstance(self._missing, str):
                 batch[is_missing] = self._missing
             if is_valid.any():
-                batch = batch if is_valid.all() else batch.compress(is_valid, axis=1)
-                values = _encode_outputs(self._estimator.predict(batch.T), text_classes, dtype)
+                values = _encode_outputs(self._estimator.predict(batch.T[is_valid]), text_classes, dtype)
                 result[:, start : start + batch_size][:, is_valid] = values.reshape(-1, template.size).T
 
         array = xarray.DataArray(
