@@ -124,6 +124,7 @@ def measure_failover(cluster, daemons, job):
     failover_seconds = measure_seconds(job.get_status)
     assert job.get_status().cells == expected
     daemons.start()
+    daemons.kill_daemon(name)  # It is outside the process tree that the harness stops.
     return {
         "failover_to_status_seconds": failover_seconds,
         "view_rebuild_seconds": read_log_values(daemons, name, "load_seconds")[-1],
