@@ -65,6 +65,7 @@ class ArchiveState(Record, frozen=True):
     message: str = ""
     bytes_per_second: float | None = None  # Of one connection.
     probing_node: str = ""
+    request_seconds: float | None = None  # Mean duration of a request.
 
 
 class ImportRecord(Record, frozen=True):
