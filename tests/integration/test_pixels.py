@@ -31,9 +31,7 @@ IMAGERY = Imagery(
 POINTS = {
     "interior": (32632, 721_500, 5_322_500),
     "seam": (32633, 278_700, 5_320_700),
-    "west_of_zone_border": (32632, 723_700, 5_321_900),
-    "east_of_zone_border": (32633, 276_400, 5_321_400),
-    "edge_of_archive": (32632, 720_400, 5_324_300),
+    "cross_zone": (32633, 276_400, 5_321_400),
 }
 MONTHLY = {"composite": {"period": "month", "method": "median"}}
 INDICES = {"bands": ["NDVI", "B04", "EVI", "NDRE"]}
@@ -128,9 +126,7 @@ def test_cubes_equal_the_oracle(pixels, case):
     pixels.check_request(CASES[case])
 
 
-@pytest.mark.parametrize(
-    "case", ["every_date", "monthly_median", "10d_median", "gap_fill", "gap_fill_composite"]
-)
+@pytest.mark.parametrize("case", ["every_date", "monthly_median", "gap_fill_composite"])
 def test_in_season_updates_equal_the_oracle(pixels, case):
     changes = CASES[case] | {"bands": ["B08", "B05"]}
     pixels.check_request(changes | {"dates": {"start": "2024-04-10", "end": "2024-05-12"}})

@@ -24,6 +24,8 @@ from nearcube.simulator.settings import Imagery
 from tests.support.archive import count_repeated_bytes
 from tests.support.cluster import run_cli, wait_until
 
+pytestmark = pytest.mark.filterwarnings("ignore:Use `@` matmul:PendingDeprecationWarning")
+
 IMAGERY = Imagery(end=datetime.date(2024, 4, 30), bands=("B01", "B04", "B11", "SCL"))
 
 

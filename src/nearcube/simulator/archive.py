@@ -1,5 +1,6 @@
 """Starts a simulated archive as a child process and controls a running one."""
 
+import os
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -100,7 +101,8 @@ def start_archive(imagery: Imagery | None = None, **settings: Any) -> Iterator[A
     """Run an archive until the context, or this process, ends. `settings` are fields of `ArchiveSettings`."""
     encoded_settings = msgspec.json.encode(ArchiveSettings(imagery or Imagery(), **settings))
     command = [sys.executable, "-m", "nearcube.simulator"]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+    environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}  # Its idle threads spin after the import.
+    with subprocess.Popen(command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         assert process.stdin and process.stdout
         try:
             process.stdin.write(encoded_settings + b"\n")
