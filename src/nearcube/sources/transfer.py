@@ -80,7 +80,7 @@ class ArchiveClient:
         self._dispatch()
 
     async def fetch_range(self, file: RemoteFile, start: int, end: int | None, ticket: Ticket) -> None:
-        """Write the bytes from `start` to `end` into `file.path`, or raise `GranuleError`.
+        """Write the bytes from `start` to `end` into `file.spool`, or raise `GranuleError`.
 
         No thread writes to the file after this call ends, even if it is cancelled.
         """
@@ -241,7 +241,9 @@ class ArchiveClient:
                     is_throttled = is_active and now < self._throttled_until
                     if is_throttled or (self._success_count and not self._last_fault):
                         state = ArchiveState(
-                            "throttled" if is_throttled else "ok", "", self.link.bytes_per_second
+                            "throttled" if is_throttled else "ok",
+                            bytes_per_second=self.link.bytes_per_second,
+                            request_seconds=self.link.request_seconds,
                         )
                         await self._breaker.publish_state(state, force=not is_active)
                 elif not self._running:

@@ -8,6 +8,8 @@ one probe interval on its own monotonic clock.
 import time
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from nearcube.catalog import keys
 from nearcube.catalog.interface import Catalog
 from nearcube.spec.encoding import decode, encode
@@ -19,7 +21,7 @@ _PROBE_FRACTION = 0.05
 _MIN_PROBE_INTERVAL = 0.25
 _MAX_PROBE_INTERVAL = 10.0
 _ABANDONED_PROBE_TIMEOUT = 25.0  # Longer than a stalled request, so the probing node must have died.
-_PUBLISH_INTERVAL = 10.0
+_PUBLISH_INTERVAL = 3.0
 
 
 class CircuitBreaker:
@@ -83,13 +85,13 @@ class CircuitBreaker:
         if force or state.state != self._published_state or now - self._published_at > _PUBLISH_INTERVAL:
             if state.bytes_per_second is None and (entry := await self._catalog.get_entry(self._key)):
                 known_rate = decode(entry.value, ArchiveState).bytes_per_second
-                state = ArchiveState(state.state, state.message, known_rate)
+                state = replace(state, bytes_per_second=known_rate)
             await self._catalog.commit({}, {self._key: encode(state)})
             if self.opened_at is None:
                 self._published_state, self._published_at = state.state, now
 
     async def _write_outage(self, shared: ArchiveState, probing_node: str) -> bool:
-        state = ArchiveState("outage", self.message, shared.bytes_per_second, probing_node)
+        state = replace(shared, state="outage", message=self.message, probing_node=probing_node)
         revision = await self._catalog.commit({self._key: self._revision}, {self._key: encode(state)})
         if revision is not None:
             self._has_seen_outage = True

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from typing import Literal
 
 from nearcube.errors import NearcubeError
+from nearcube.sources.transfer_spool import Spool
 from nearcube.spec.results import FailureReason
 
 # "outage": no answer, a stall or a 5xx status. "throttled": 429. "denied": 401 or 403, which archives also
@@ -34,13 +35,13 @@ class TransferFault(NearcubeError):
 
 @dataclass(slots=True)
 class RemoteFile:
-    """The file at `href`. Fetched bytes are written at their own offsets into the sparse file `path`.
+    """The file at `href`, whose fetched bytes go into `spool`.
 
     The first valid response sets `size` and `etag` if they are None, and every response must match them.
     """
 
     href: str
-    path: str
+    spool: Spool
     signatures: tuple[bytes, ...]  # The file starts with one of these.
     size: int | None = None
     etag: str | None = None

@@ -5,7 +5,6 @@ cancelled transfer is interrupted by shutting its socket down.
 """
 
 import http.client
-import os
 import re
 import socket
 import ssl
@@ -154,16 +153,18 @@ class ArchiveConnection:
         _check_version(file, size, response.headers.get("ETag"))
         if response.status == 200:
             byte_range.start, byte_range.end = 0, None
-        with open(os.open(file.path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as spool:
-            spool.seek(position)
+        if file.size is None:
+            file.spool.discard()  # An earlier attempt may have been longer.
+        end = file.size if end is None else end
+        with file.spool.open_writer(file.size) as write_chunk:
             while chunk:
                 if end is not None and position + len(chunk) > end:
-                    raise TransferFault("invalid", "the response is longer than its Content-Range")
-                position += spool.write(chunk)
+                    raise TransferFault("invalid", f"the response continues after byte {end}")
+                write_chunk(position, chunk)
+                position += len(chunk)
                 byte_range.position, byte_range.received_at = position, time.monotonic()
                 file.fetched_byte_count += len(chunk)
                 chunk = self._read_chunk(response)
-        end = file.size if end is None else end
         if end is not None and position < end:
             raise TransferFault("invalid", f"the response ended at byte {position}, expected {end}")
         if size is None:

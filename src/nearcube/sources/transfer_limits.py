@@ -11,6 +11,8 @@ _FAILED_INCREASE_FACTOR = 32
 _SAMPLE_COUNT = 32
 _MIN_BANDWIDTH_SAMPLE_BYTES = 256 << 10  # A smaller body may arrive together with its headers.
 _ASSUMED_BYTES_PER_SECOND = 10e6
+_MAX_USEFUL_BYTES_PER_SECOND = 60e6  # Every fetched byte is also decoded, at about this rate.
+_MAX_REQUEST_COST_BYTES = 16e6
 
 
 class ConcurrencyLimit:
@@ -58,10 +60,10 @@ class ConcurrencyLimit:
 
 
 class LinkEstimate:
-    """Medians over the latest requests."""
+    """Quantiles over the latest requests."""
 
     def __init__(self) -> None:
-        self._latencies: deque[float] = deque(maxlen=_SAMPLE_COUNT)
+        self._timings: deque[Timing] = deque(maxlen=_SAMPLE_COUNT)
         self._rates: deque[float] = deque(maxlen=_SAMPLE_COUNT)
 
     @property
@@ -70,13 +72,24 @@ class LinkEstimate:
         return statistics.median(self._rates) if self._rates else None
 
     @property
+    def request_seconds(self) -> float | None:
+        """Mean duration of a request, or None before the first."""
+        return (
+            statistics.fmean(timing.latency + timing.body_seconds for timing in self._timings)
+            if self._timings
+            else None
+        )
+
+    @property
     def request_cost_bytes(self) -> int:
-        """Number of bytes that a connection transfers in the time that one more request takes."""
-        latency = statistics.median(self._latencies) if self._latencies else 0.0
-        return int(latency * (self.bytes_per_second or _ASSUMED_BYTES_PER_SECOND))
+        """Number of bytes that can be transferred and decoded in the time that one more request takes."""
+        # The lower quartile, because the first request for a file is often slower than a further one.
+        latency = sorted(self._timings)[len(self._timings) // 4].latency if self._timings else 0.0
+        rate = min(self.bytes_per_second or _ASSUMED_BYTES_PER_SECOND, _MAX_USEFUL_BYTES_PER_SECOND)
+        return int(min(latency * rate, _MAX_REQUEST_COST_BYTES))
 
     def record_timing(self, timing: Timing) -> None:
         """Add the measurements of one request."""
-        self._latencies.append(timing.latency)
+        self._timings.append(timing)
         if timing.byte_count >= _MIN_BANDWIDTH_SAMPLE_BYTES and timing.body_seconds > 0:
             self._rates.append(timing.byte_count / timing.body_seconds)

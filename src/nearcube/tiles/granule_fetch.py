@@ -5,9 +5,8 @@ checksum, or was pinned with it, or no checksum is declared. Otherwise the whole
 """
 
 import asyncio
-import hashlib
-import os
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -20,11 +19,11 @@ from nearcube.sources.multihash import BLAKE3_PREFIX, HASH_FUNCTIONS, find_hash_
 from nearcube.sources.transfer import ArchiveClient
 from nearcube.sources.transfer_file import GranuleError, RemoteFile
 from nearcube.sources.transfer_queue import Ticket
+from nearcube.sources.transfer_spool import Spool
 from nearcube.spec.scenes import Granule
 from nearcube.tiles.ingest_tasks import SpooledFile, TileRequest
 from nearcube.tiles.pins import Pin
 from nearcube.tiles.ranges import Range, TileSpans, merge_ranges, subtract_ranges
-from nearcube.tiles.store import delete_files
 
 SMALL_FILE_BYTES = 1 << 20  # A file up to this size is one transfer, however fast the archive answers.
 _MIN_ETAG_DIGITS = 16  # Of the checksum, for an ETag to state it.
@@ -46,7 +45,7 @@ class GranuleFetch:
         self,
         granule: Granule,
         pin: Pin | None,
-        path: str,
+        spool: Spool,
         archive: ArchiveClient,
         hints: dict[str, AssetHint],
         ticket: Ticket,
@@ -64,7 +63,7 @@ class GranuleFetch:
         self._checksum = declared_checksum or (pin.checksum if pin else None)
         size, etag = (pin.size, pin.etag) if pin else (granule.size, granule.etag)
         self._file = RemoteFile(
-            granule.href, path, source_tiff.RASTER_SIGNATURES, size, etag, bool(self._checksum)
+            granule.href, spool, source_tiff.RASTER_SIGNATURES, size, etag, bool(self._checksum)
         )
         self._ranges: list[Range] = []
         self._layout: TiffLayout | None = None
@@ -78,7 +77,10 @@ class GranuleFetch:
     @property
     def spooled_file(self) -> SpooledFile | None:
         """The bytes at hand, or None before the header."""
-        return SpooledFile(self._file.path, self._file.size or 0, self._ranges) if self._ranges else None
+        spool = self._file.spool
+        return (
+            SpooledFile(spool.path, spool.data, self._file.size or 0, self._ranges) if self._ranges else None
+        )
 
     @property
     def is_complete(self) -> bool:
@@ -87,8 +89,8 @@ class GranuleFetch:
 
     def restore_header(self, header: bytes) -> None:
         """Use the `new_header` of an earlier fetch."""
-        with open(self._file.path, "wb") as file:
-            file.write(header)
+        with self._file.spool.open_writer(self._file.size) as write_chunk:
+            write_chunk(0, header)
         self._ranges = [(0, len(header))]
         self._parse_header()
         if not (
@@ -162,7 +164,7 @@ class GranuleFetch:
                 await self._archive.fetch_range(self._file, 0, None, self._ticket)
             await self._transfer_ranges([(0, self._file.size or 0)])
             check_failpoint("fetch.file_received")
-            checksum = hash_prefix + await asyncio.to_thread(self._hash_file, hash_prefix)
+            checksum = await self._compute_checksum(hash_prefix)
             if self._checksum in (None, checksum):
                 self.new_header = None
                 self._parse_header()
@@ -190,18 +192,17 @@ class GranuleFetch:
         self._ranges = merge_ranges(self._ranges + ranges)
 
     def _discard_bytes(self) -> None:
-        delete_files([self._file.path])
+        self._file.spool.discard()
         self._ranges, self._layout, self._header_digest, self._file.is_complete = [], None, None, False
 
     def _read_prefix(self, size: int) -> bytes:
-        with open(self._file.path, "rb", buffering=0) as file:
-            return file.read(min(size, self._ranges[0][1]))
+        return self._file.spool.read_prefix(min(size, self._ranges[0][1]))
 
-    def _hash_file(self, hash_prefix: str) -> str:
-        os.truncate(self._file.path, self._file.size or 0)  # A failed attempt may have been longer.
-        with open(self._file.path, "rb", buffering=0) as file:
-            digest: str = hashlib.file_digest(file, HASH_FUNCTIONS[hash_prefix]).hexdigest()
-        return digest
+    async def _compute_checksum(self, hash_prefix: str) -> str:
+        compute_digest = partial(self._file.spool.compute_digest, HASH_FUNCTIONS[hash_prefix])
+        return hash_prefix + (
+            await asyncio.to_thread(compute_digest) if self._file.spool.is_on_disk else compute_digest()
+        )
 
     def _parse_header(self) -> int:
         """Parse the TIFF header, if the file starts with one. Return the prefix size to fetch first, or 0."""

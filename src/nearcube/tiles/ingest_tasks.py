@@ -26,9 +26,10 @@ class HeldPack(Record, frozen=True):
 
 
 class SpooledFile(Record, frozen=True, tag="spooled"):
-    """Fetched bytes of a source file, in a sparse local file."""
+    """Fetched bytes of a source file, in `data` or else in the sparse file `path`."""
 
     path: str
+    data: bytearray | None
     size: int
     ranges: list[tuple[int, int]]
 
@@ -83,7 +84,7 @@ def get_pack_name(file_prefix: str, batch_index: int, target_index: int) -> str:
 
 
 def get_decoded_name(file_prefix: str) -> str:
-    """Return the name of the staged pack in which `plan_scene` keeps what it has decoded."""
+    """Return the name of the staged file in which `plan_scene` keeps what it has decoded."""
     return f"{file_prefix}.decoded"
 
 

@@ -1,7 +1,9 @@
 """The blocks of one scene, wherever they are: in packs on any node, in fetched bytes or in imported files."""
 
 import os
+import pickle
 from collections import defaultdict
+from collections.abc import Iterable
 from contextlib import suppress
 from functools import cache, lru_cache, partial
 
@@ -10,7 +12,7 @@ from numpy.typing import NDArray
 
 from nearcube.errors import NearcubeError, OutOfSpaceError, UnavailableError
 from nearcube.raster.errors import CorruptPackError
-from nearcube.raster.pack import Pack, encode_pack
+from nearcube.raster.pack import Pack
 from nearcube.raster.pack_blocks import Blocks, Layer, LayerKey
 from nearcube.raster.source_reader import SourceRaster
 from nearcube.raster.source_tiff import SourceFormatError
@@ -35,6 +37,7 @@ from nearcube.tiles.messages import BLOCKS_PATH, BlockSelection
 from nearcube.tiles.store import TilePaths
 
 _IMPORT_READ_BYTES = 4 << 20
+_MIN_SAVED_PIXELS = 1 << 18  # A smaller raster is decoded again faster than it is saved and read back.
 _PEER_TIMEOUT = 20.0
 
 BlockSet = NDArray[np.bool_]  # A flag for each block of a layer, by id.
@@ -53,11 +56,11 @@ def list_block_ids(blocks: BlockSet) -> NDArray[np.uint32]:
     return blocks.nonzero()[0].astype(np.uint32)
 
 
-def write_pack(path: str, parts: list[Blocks], attachments: dict[str, bytes]) -> int:
-    """Write a pack file and return its size."""
+def write_buffers(path: str, buffers: Iterable[bytes | memoryview]) -> int:
+    """Write a file and return its size."""
     try:
         with open(path, "wb", buffering=1 << 18) as file:
-            file.writelines(encode_pack(parts, attachments))
+            file.writelines(buffers)
             return file.tell()
     except OSError as error:
         if is_out_of_space(error):
@@ -82,14 +85,13 @@ class SceneBlocks:
         self.decoded: defaultdict[LayerKey, list[Blocks]] = defaultdict(list)
         self._has_unsaved_blocks = False
         self._decoded_path = self._paths.get_staged_path(get_decoded_name(work.file_prefix))
-        with suppress(FileNotFoundError, CorruptPackError):
-            saved = Pack(self._decoded_path)
-            self.decoded.update({key: [saved.read_blocks(key)] for key in saved.layers})
+        with suppress(FileNotFoundError), open(self._decoded_path, "rb") as file:
+            self.decoded.update(pickle.load(file))
 
     def save_decoded(self) -> None:
         """Keep the decoded blocks for the fill's next task, which may run in another process."""
         if self._has_unsaved_blocks:
-            write_pack(self._decoded_path, [part for parts in self.decoded.values() for part in parts], {})
+            write_buffers(self._decoded_path, [pickle.dumps(self.decoded, pickle.HIGHEST_PROTOCOL)])
 
     def get_raster(self, granule_id: str) -> SourceRaster | None:
         """Return the source file of a granule, or None if not even its header is at hand."""
@@ -180,7 +182,7 @@ class SceneBlocks:
         if pending.any() and (raster := self.get_raster(layer.granule_id)):
             for part in raster.decode_tiles(_list_unique(raster.map_blocks_to_tiles()[pending])):
                 self.decoded[part.layer.key].append(part)
-            self._has_unsaved_blocks = True
+            self._has_unsaved_blocks |= layer.header.width * layer.header.height >= _MIN_SAVED_PIXELS
 
     def _find_spooled_blocks(self, layer: Layer, file: SpooledFile) -> BlockSet:
         if file.ranges == [(0, file.size)]:
@@ -216,7 +218,9 @@ def _list_unique(tiles: NDArray[np.intp]) -> list[int]:
     return unique_tiles
 
 
-def _read_spooled(file: SpooledFile, start: int, end: int) -> bytes:
+def _read_spooled(file: SpooledFile, start: int, end: int) -> bytes | memoryview:
+    if file.data is not None:
+        return memoryview(file.data)[start:end]
     descriptor = os.open(file.path, os.O_RDONLY)
     try:
         return os.pread(descriptor, max(0, min(end, file.size) - start), start)

@@ -96,7 +96,7 @@ class _Attempt:
         self._scene = scene
         self._ticket = ticket
         self._file_prefix = secrets.token_hex(8)
-        self._staged_names = [ingest_tasks.get_decoded_name(self._file_prefix)]
+        self._staged_names = {ingest_tasks.get_decoded_name(self._file_prefix)}
         self._targets: dict[int, FillTarget] = {}  # Those whose node answers, by position in the fill.
         self._held_packs: list[HeldPack] = []
         self._admission = AsyncExitStack()
@@ -116,8 +116,12 @@ class _Attempt:
                     await self._fetch_stages()
                     await self._store_packs()
             finally:
-                staged_paths = map(self._context.paths.get_staged_path, self._staged_names)
-                await asyncio.to_thread(delete_files, [*staged_paths, *self.sources.staged_paths])
+                await asyncio.to_thread(self._delete_staged_files)
+
+    def _delete_staged_files(self) -> None:
+        delete_files(map(self._context.paths.get_staged_path, self._staged_names))
+        for spool in self.sources.spools:
+            spool.discard()
 
     async def _take_inventory(self) -> None:
         peers, targets = self._context.peers, self._fill.targets
@@ -184,11 +188,11 @@ class _Attempt:
             self.covered_masks = dict.fromkeys(self._targets, 0)
             return
         work, batches = self._encode_work(), self._split_batches()
-        self._staged_names += [
+        self._staged_names |= {
             ingest_tasks.get_pack_name(self._file_prefix, batch_index, target_index)
             for batch_index in range(len(batches))
             for target_index in range(len(self._targets))
-        ]
+        }
 
         async def write_batch(index: int, granule_ids: list[str]) -> list[WrittenPack]:
             arguments = work, index, granule_ids, self.sources.create_attachments(granule_ids)
@@ -228,6 +232,8 @@ class _Attempt:
             except UnavailableError as error:
                 logger.warning("Cannot deliver the tiles of %s: %s", self._scene.item_id, error)
                 return
+        if target.node == self._context.settings.name:
+            self._staged_names -= delivery.packs.keys()  # The daemon has moved or deleted them.
         self.statuses[position] = status
         if status == "stored":
             self.covered_masks[position] = receipt.covered_mask

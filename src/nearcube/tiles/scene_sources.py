@@ -7,6 +7,7 @@ from nearcube.catalog import keys
 from nearcube.errors import UnavailableError
 from nearcube.sources.transfer_file import GranuleError
 from nearcube.sources.transfer_queue import Ticket
+from nearcube.sources.transfer_spool import Spool
 from nearcube.spec.encoding import decode, encode
 from nearcube.spec.records import ObjectRecord
 from nearcube.spec.results import ObjectLocation
@@ -43,7 +44,7 @@ class SceneSources:
         self, context: FillContext, source: SourceState | None, scene: Scene, ticket: Ticket, file_prefix: str
     ) -> None:
         self.failures: Failures = {}
-        self.staged_paths: list[str] = []
+        self.spools: list[Spool] = []
         self._context = context
         self._source = source
         self._scene_key = scene.key
@@ -81,11 +82,11 @@ class SceneSources:
             return
         for index, granule_id in enumerate(self.archive_ids):
             path = self._context.paths.get_staged_path(f"{self._file_prefix}.{index}.source")
-            self.staged_paths.append(path)
+            self.spools.append(Spool(path))
             fetch = self._fetches[granule_id] = GranuleFetch(
                 self._granules[granule_id],
                 pins.get(granule_id),
-                path,
+                self.spools[-1],
                 self._source.archive,
                 self._source.hints,
                 self._ticket,

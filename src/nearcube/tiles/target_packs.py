@@ -4,6 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from nearcube.raster.needs import BlockNeeds
+from nearcube.raster.pack import encode_pack
 from nearcube.raster.pack_blocks import Blocks, Layer, LayerKey
 from nearcube.tiles.ingest_tasks import (
     HEADER_ATTACHMENT,
@@ -12,7 +13,7 @@ from nearcube.tiles.ingest_tasks import (
     SceneWork,
     get_pack_name,
 )
-from nearcube.tiles.scene_blocks import BlockSet, SceneBlocks, create_block_set, list_block_ids, write_pack
+from nearcube.tiles.scene_blocks import BlockSet, SceneBlocks, create_block_set, list_block_ids, write_buffers
 from nearcube.tiles.store import TilePaths
 
 _NO_NEEDS = BlockNeeds(np.empty(0, np.uint32), np.empty(0, np.uint64))
@@ -100,7 +101,9 @@ class TargetPacks:
             name = get_pack_name(self._work.file_prefix, batch_index, index)
             has_content = parts or attachments
             sizes.append(
-                {name: write_pack(paths.get_staged_path(name), parts, attachments)} if has_content else {}
+                {name: write_buffers(paths.get_staged_path(name), encode_pack(parts, attachments))}
+                if has_content
+                else {}
             )
         return sizes
 

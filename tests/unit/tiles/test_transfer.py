@@ -4,7 +4,6 @@ import asyncio
 import itertools
 import threading
 import time
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -14,6 +13,7 @@ from nearcube.sources.transfer import ArchiveClient
 from nearcube.sources.transfer_file import GranuleError, RemoteFile
 from nearcube.sources.transfer_limits import ConcurrencyLimit
 from nearcube.sources.transfer_queue import Ticket
+from nearcube.sources.transfer_spool import Spool
 from nearcube.spec.encoding import decode
 from nearcube.spec.records import ArchiveState
 from nearcube.spec.source import BearerAuth, Source
@@ -45,10 +45,12 @@ def fetch_file(server, tmp_path):
     counter = itertools.count()
 
     async def fetch(client, name="file", ticket=TICKET):
-        file = RemoteFile(f"{server.url}/{name}", str(tmp_path / f"{next(counter)}.source"), (b"II*\0",))
+        file = RemoteFile(
+            f"{server.url}/{name}", Spool(str(tmp_path / f"{next(counter)}.source")), (b"II*\0",)
+        )
         await client.fetch_range(file, 0, None, ticket)
         assert file.is_complete
-        return Path(file.path).read_bytes()
+        return file.spool.read_prefix(1 << 30)
 
     return fetch
 
