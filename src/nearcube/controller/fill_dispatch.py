@@ -16,6 +16,8 @@ _SCENES_PER_UNIT = 4
 _QUEUE_DEPTH = 6
 # Ingest takes about a quarter of a core for each 20 MB/s connection, so a node can serve several.
 _CONNECTIONS_PER_NODE = 4
+# With shorter requests a node's CPU, not the archive, is the limit, so connections are spread over all nodes.
+_FAST_REQUEST_SECONDS = 0.05
 # A fill stops this many buildable cells a worker ahead, so that it never evicts its own unused tiles.
 _MAX_BACKLOG_PER_WORKER = 200
 
@@ -44,20 +46,29 @@ def dispatch_fills(state: LeaderState, run: JobRun) -> None:
 
 
 def allocate_connections(
-    max_connections: int, held: dict[str, int], worker_counts: dict[str, int]
+    max_connections: int, held: dict[str, int], worker_counts: dict[str, int], is_archive_fast: bool = False
 ) -> dict[str, int]:
     """Divide `max_connections` among the nodes of `worker_counts`, in its order.
 
-    A node keeps its entry of `held` while it has fetch units, so the sum never exceeds the cap.
+    A node keeps its entry of `held` while it has fetch units, so the sum never exceeds the cap. Its
+    new units may get a smaller share, which frees the rest once its older units end.
     """
     free_count = max_connections - sum(held.values())
     if free_count < 0:
         return {}  # The cap was lowered: let the assigned units end first.
-    allocation = {name: count for name, count in held.items() if name in worker_counts}
+    allocation = {}
     even_share = math.ceil(max_connections / len(worker_counts))
     for name, worker_count in worker_counts.items():
-        if free_count and name not in held:
-            allocation[name] = min(free_count, max(even_share, min(_CONNECTIONS_PER_NODE, 2 * worker_count)))
+        share = (
+            even_share if is_archive_fast else max(even_share, min(_CONNECTIONS_PER_NODE, 2 * worker_count))
+        )
+        if name in held:
+            allocation[name] = (
+                min(held[name] + free_count, share) if is_archive_fast or held[name] < share else held[name]
+            )
+            free_count -= max(0, allocation[name] - held[name])
+        elif free_count:
+            allocation[name] = min(free_count, share)
             free_count -= allocation[name]
     return allocation
 
@@ -69,15 +80,16 @@ def _dispatch_archive_fills(
     if source is None or not run.fill_queues[False]:
         return
     nodes = state.membership.schedulable_nodes
-    held = {
-        unit.node: work.connection_count
-        for unit, work in state.units.fetches.items()
-        if work.source == source.name and work.connection_count
-    }
+    held: dict[str, int] = {}
+    for unit, work in state.units.fetches.items():
+        if work.source == source.name and work.connection_count:
+            held[unit.node] = max(work.connection_count, held.get(unit.node, 0))
+    archive = state.view.archives.get(source.name)
+    is_archive_fast = archive is not None and (archive.request_seconds or math.inf) < _FAST_REQUEST_SECONDS
     # A stable order keeps a source's open connections and learned limits on the same nodes.
     names = sorted(nodes, key=lambda name: digest_bytes(f"{source.name}/{name}".encode()))
     allocation = allocate_connections(
-        source.max_connections, held, {name: nodes[name].worker_count for name in names}
+        source.max_connections, held, {name: nodes[name].worker_count for name in names}, is_archive_fast
     )
     depths = {
         name: _QUEUE_DEPTH * max(count, nodes[name].worker_count) + _SCENES_PER_UNIT
