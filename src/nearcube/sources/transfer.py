@@ -6,6 +6,7 @@ All state belongs to the event loop. Only the attempts themselves run in threads
 import asyncio
 import logging
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
@@ -45,6 +46,7 @@ class _Transfer:
     first_failure_at: float | None = None
     seen_success_count: int = 0
     furthest_position: int = 0
+    choose_end: Callable[[], int] | None = None
 
 
 class ArchiveClient:
@@ -84,7 +86,17 @@ class ArchiveClient:
 
         No thread writes to the file after this call ends, even if it is cancelled.
         """
-        transfer = _Transfer(file, ByteRange(start, end, start), ticket, furthest_position=start)
+        await self._run_transfer(
+            _Transfer(file, ByteRange(start, end, start), ticket, furthest_position=start)
+        )
+
+    async def fetch_prefix(self, file: RemoteFile, choose_size: Callable[[], int], ticket: Ticket) -> int:
+        """Fetch the first bytes of `file` and return their number. `choose_size` runs once a slot is free."""
+        byte_range = ByteRange(0, None, 0)
+        await self._run_transfer(_Transfer(file, byte_range, ticket, choose_end=choose_size))
+        return byte_range.position
+
+    async def _run_transfer(self, transfer: _Transfer) -> None:
         self._unfinished.add(transfer)
         if self._maintenance is None or self._maintenance.done():
             self._maintenance = asyncio.create_task(self._run_maintenance())
@@ -125,6 +137,8 @@ class ArchiveClient:
                 self._queue.release(transfer.ticket)
                 _finish_transfer(transfer, None)
                 continue
+            if transfer.choose_end:
+                transfer.byte_range.end, transfer.choose_end = transfer.choose_end(), None
             connection = self._idle_connections.pop() if self._idle_connections else ArchiveConnection()
             stall_timeout = min(STALL_TIMEOUT, max(_MIN_STALL_TIMEOUT, self.source.outage_timeout))
             arguments = self._access, transfer.file, transfer.byte_range, stall_timeout

@@ -123,19 +123,28 @@ class GranuleFetch:
             self._discard_bytes()
             await self._fetch_whole_file()
 
-    async def _fetch_header(self) -> None:
+    def _is_small(self, size: int) -> bool:
+        return size <= SMALL_FILE_BYTES or size <= self._archive.link.request_cost_bytes
+
+    def _choose_prefix_size(self) -> int:
+        """Return a size that covers all of a file that may be small, and otherwise only the header."""
         hint = self._hints.get(self._granule.asset, AssetHint())
-        small_size = max(SMALL_FILE_BYTES, self._archive.link.request_cost_bytes)
-        is_small = (self._file.size or hint.size) <= small_size
-        may_allow_ranges = hint.allows_ranges or self._file.strong_etag
-        if self._archive.source.whole_granules or (is_small and self._file.size) or not may_allow_ranges:
+        if self._is_small(self._file.size or hint.size):
+            return max(SMALL_FILE_BYTES, 2 * hint.size)
+        return max(source_tiff.USUAL_HEADER_BYTES, hint.header_size + 1024)
+
+    async def _fetch_header(self) -> None:
+        file = self._file
+        may_allow_ranges = self._hints.get(self._granule.asset, AssetHint()).allows_ranges or file.strong_etag
+        if (
+            self._archive.source.whole_granules
+            or (file.size and self._is_small(file.size))
+            or not may_allow_ranges
+        ):
             return await self._fetch_whole_file()
-        prefix_size = max(source_tiff.USUAL_HEADER_BYTES, hint.header_size + 1024)
-        if is_small:
-            prefix_size = max(SMALL_FILE_BYTES, min(small_size, 2 * hint.size))
-        while prefix_size:
+        self._ranges = [(0, await self._archive.fetch_prefix(file, self._choose_prefix_size, self._ticket))]
+        while file.allows_parts and not self.is_complete and (prefix_size := self._parse_header()):
             await self._transfer_ranges([(0, prefix_size)])
-            prefix_size = 0 if self.is_complete or not self._file.allows_parts else self._parse_header()
         check_failpoint("fetch.header_received")
         if self.is_complete or not self._allows_ranges():
             return await self._fetch_whole_file()
