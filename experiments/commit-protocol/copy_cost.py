@@ -63,7 +63,7 @@ async def measure_steps(node, peer, peer_process):
         with measure_step("copy"):
             await node.commit_object(copy.id, record)
         with measure_step("write"):
-            node.store.release_page_cache(copy)
+            node.store.release_page_cache(copy, record.size)
         locations.append(create_location(copy.id, record, (peer.settings.url,)))
     for name in "read", "reread":
         with measure_step(name):

@@ -20,6 +20,9 @@ from nearcube.storage.store import Copy
 
 _MAX_BATCH_BYTES = 32 << 20
 _MIN_CONCURRENT_BATCHES = 2
+# A node that reaches none of the live peers for this long reports it, so that the leader moves the work.
+ISOLATION_TIMEOUT = 5.0
+_BATCH_INTERVAL = 0.05  # After a batch that emptied the queue. An idle node commits at once.
 
 
 @dataclass(eq=False)
@@ -62,7 +65,7 @@ class _Commit:
 
 
 class Committer:
-    """Commits installed copies in batches. A batch is whatever accumulated while earlier ones ran.
+    """Commits installed copies in batches. A batch is whatever accumulated since the previous one.
 
     It never deletes a file, so an unknown transaction outcome cannot lose data.
     """
@@ -75,9 +78,16 @@ class Committer:
 
     async def run(self) -> None:
         """Commit queued objects until cancelled."""
+        batch_slots = asyncio.Semaphore(_MIN_CONCURRENT_BATCHES + self._context.settings.worker_count // 4)
         async with asyncio.TaskGroup() as tasks:
-            for _ in range(_MIN_CONCURRENT_BATCHES + self._context.settings.worker_count // 4):
-                tasks.create_task(self._commit_queued())
+            while True:
+                await self._has_queued.wait()
+                await batch_slots.acquire()
+                task = tasks.create_task(self._commit_batch(self._take_batch()))
+                task.add_done_callback(lambda _: batch_slots.release())
+                if not self._queue:
+                    self._has_queued.clear()
+                    await asyncio.sleep(_BATCH_INTERVAL)
 
     async def commit_object(
         self,
@@ -91,7 +101,7 @@ class Committer:
 
         Return the saved record, which is another attempt's if that was committed first. A record at
         `replaceable_revision` is overwritten. `holders` are peers that may already have this attempt.
-        The call waits for as long as the catalog or every peer is unavailable.
+        The call waits for as long as the catalog is unavailable or no peer is live.
         """
         start_time = time.monotonic()
         copy = Copy(object_id, record.attempt)
@@ -105,24 +115,21 @@ class Committer:
         metrics.COMMIT_SECONDS.observe(time.monotonic() - start_time)
         return saved_record
 
-    async def _commit_queued(self) -> None:
-        while True:
-            while not self._queue:
-                self._has_queued.clear()
-                await self._has_queued.wait()
-            batch: dict[str, _Commit] = {}
-            byte_count, holders = 0, self._queue[0].holders
-            while self._queue and len(batch) < records.MAX_BATCH_OBJECTS:
-                commit = self._queue[0]
-                byte_count += commit.record.size
-                if batch and (
-                    byte_count > _MAX_BATCH_BYTES or commit.copy.id in batch or commit.holders != holders
-                ):
-                    break
-                batch[commit.copy.id] = self._queue.popleft()
-            await self._commit_batch(list(batch.values()))
+    def _take_batch(self) -> list[_Commit]:
+        batch: dict[str, _Commit] = {}
+        byte_count, holders = 0, self._queue[0].holders
+        while self._queue and len(batch) < records.MAX_BATCH_OBJECTS:
+            commit = self._queue[0]
+            byte_count += commit.record.size
+            if batch and (
+                byte_count > _MAX_BATCH_BYTES or commit.copy.id in batch or commit.holders != holders
+            ):
+                break
+            batch[commit.copy.id] = self._queue.popleft()
+        return list(batch.values())
 
     async def _commit_batch(self, batch: list[_Commit]) -> None:
+        deadline = time.monotonic() + ISOLATION_TIMEOUT
         while batch := _select_unfinished(batch):
             receipts = [await self._context.issue_receipt([commit.copy for commit in batch])]
             for commit in batch:
@@ -131,7 +138,7 @@ class Committer:
                         UnavailableError(f"the copy of object {commit.copy.id} was lost before its commit")
                     )
             if (batch := _select_unfinished(batch)) and self._context.settings.replica_count > 1:
-                receipt = await self._place_second_copies(batch)
+                receipt = await self._place_second_copies(batch, deadline)
                 if receipt is None:
                     continue
                 receipts.append(receipt)
@@ -140,20 +147,21 @@ class Committer:
                 [commit for commit in batch if commit.copy.id in receipts[-1].object_ids], receipts
             )
 
-    async def _place_second_copies(self, batch: list[_Commit]) -> Receipt | None:
+    async def _place_second_copies(self, batch: list[_Commit], deadline: float) -> Receipt | None:
         urls = (self._context.settings.url,)
         # Smallest first: a peer is then full only if it has space for none of them.
         batch = sorted(batch, key=lambda commit: commit.record.size)
+        locations = [create_location(commit.copy.id, commit.record, urls) for commit in batch]
         try:
-            return await self._second_copies.place_copies(
-                [create_location(commit.copy.id, commit.record, urls) for commit in batch], batch[0].holders
-            )
-        except OutOfSpaceError as error:
-            for commit in batch:
-                commit.finish(error)
-        except UnavailableError:
-            await asyncio.sleep(records.RETRY_DELAY)
-            await self._context.peer_table.get_nodes(max_age=records.RETRY_DELAY)
+            if receipt := await self._second_copies.place_copies(locations, batch[0].holders):
+                return receipt
+        except (OutOfSpaceError, UnavailableError) as error:
+            if isinstance(error, OutOfSpaceError) or time.monotonic() > deadline:
+                for commit in batch:
+                    commit.finish(error)
+                return None
+        await asyncio.sleep(records.RETRY_DELAY)
+        await self._context.peer_table.get_nodes(max_age=records.RETRY_DELAY)
         return None
 
     async def _write_records(self, batch: list[_Commit], receipts: list[Receipt]) -> None:

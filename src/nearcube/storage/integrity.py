@@ -10,12 +10,14 @@ from nearcube.spec.node_calls import ObjectCheck, ObjectCheckResult
 from nearcube.spec.records import ObjectRecord
 from nearcube.storage import metrics, records
 from nearcube.storage.context import StorageContext
+from nearcube.storage.marker import NewerFormatError
 from nearcube.storage.store import Copy
 from nearcube.storage.threads import DISK_THREADS
 
 logger = logging.getLogger(__name__)
 
 _CHECK_THREAD_COUNT = 4
+_CONCURRENT_TRANSACTIONS = 8
 _SCRUB_DELAY = 3600.0  # After the start of the node.
 _SCRUB_INTERVAL = 86400.0  # Between passes.
 _SCRUB_BYTES_PER_SECOND = 20e6
@@ -69,7 +71,7 @@ class IntegrityChecker:
             await self._has_suspects.wait()
             self._has_suspects.clear()
             while self._suspects:
-                await self.check_copy(self._suspects.pop())
+                await self._check_in_background(self._suspects.pop())
 
     async def scrub_copies(self) -> None:
         """Read every copy slowly, until cancelled. The order is random, so that restarts starve none."""
@@ -79,12 +81,18 @@ class IntegrityChecker:
                 copies = await DISK_THREADS.run(self._store.list_copies, prefix)
                 for copy in random.sample(copies, len(copies)):
                     size = await DISK_THREADS.run(self._store.get_size, copy) or 0
-                    await self.check_copy(copy)
+                    await self._check_in_background(copy)
                     await asyncio.sleep(_SCRUB_SECONDS_PER_OBJECT + size / _SCRUB_BYTES_PER_SECOND)
             await asyncio.sleep(
                 _SCRUB_INTERVAL * random.uniform(0.5, 1.5)
             )  # Spreads the nodes' catalog scans.
             await self.check_objects(ObjectCheck(None, read_data=False))
+
+    async def _check_in_background(self, copy: Copy) -> None:
+        try:
+            await self.check_copy(copy)
+        except (OSError, NewerFormatError) as error:
+            logger.error("Cannot check object %s: %s", copy.id, error)
 
     async def _find_damaged(self, saved: Mapping[str, ObjectRecord], read_data: bool) -> list[Copy]:
         def find_damaged(object_ids: list[str]) -> list[Copy]:
@@ -121,4 +129,10 @@ class IntegrityChecker:
                 return None
             return [name for name in record.nodes if name != self._name]
 
-        await records.update_nodes(self._context.catalog, [copy.id for copy in copies], remove_node)
+        object_ids = [copy.id for copy in copies]
+        shares = records.split_batches(
+            object_ids, len(object_ids) // _CONCURRENT_TRANSACTIONS + records.MAX_BATCH_OBJECTS
+        )
+        await asyncio.gather(
+            *(records.update_nodes(self._context.catalog, share, remove_node) for share in shares)
+        )

@@ -96,11 +96,6 @@ class ObjectReader:
             self.close()
             raise
 
-    @property
-    def data_size(self) -> int:
-        """Total size of the extents, which start at offset 0."""
-        return self.size - _FOOTER.size - len(self.marker_data)
-
     def get_file_size(self, name: str) -> int:
         """Return the size of the logical file `name`."""
         return self.marker.get_file_size(name)

@@ -83,6 +83,7 @@ class ObjectReads:
                     )
                 yield protocol.MARKER_SIZE.pack(len(reader.marker_data)) + reader.marker_data
                 yield from map(reader.read_extent, extents)
+            self._store.release_page_cache(copy, size)
 
     @contextmanager
     def _report_damage(self, copy: Copy) -> Iterator[None]:

@@ -37,6 +37,11 @@ class Registration:
         """The revision of one of this node's recent heartbeats. A peer with a later heartbeat is live."""
         return self._heartbeat_revisions[0]
 
+    async def wait_for_liveness(self) -> None:
+        """Wait until `liveness_revision` is known. Before that, every peer appears live."""
+        while not self.liveness_revision:
+            await asyncio.sleep(HEARTBEAT_INTERVAL / 10)
+
     async def register(self) -> None:
         """Write the record. Afterwards, no commit can succeed with a receipt that this node gave earlier."""
         settings = self._settings

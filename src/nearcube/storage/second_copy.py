@@ -45,12 +45,17 @@ class SecondCopies:
         self._avoided_until: dict[str, float] = {}
         self._seconds_per_byte = 1 / 50e6  # Moving average over all peers.
 
-    async def place_copies(self, locations: Sequence[ObjectLocation], holders: Collection[str]) -> Receipt:
+    async def place_copies(
+        self, locations: Sequence[ObjectLocation], holders: Collection[str]
+    ) -> Receipt | None:
         """Return one peer's receipt for at least one of `locations`. The nodes in `holders` are asked first.
 
-        Raise `OutOfSpaceError` if every live peer is full, and `UnavailableError` if all others fail.
+        Return None if no peer is live. Raise `OutOfSpaceError` if all are full, and `UnavailableError` if all
+        fail.
         """
         peers = await self._rank_peers(min(location.size for location in locations), holders)
+        if not peers:
+            return None
         hedge_delay = max(_MIN_HEDGE_DELAY, _HEDGE_FACTOR * self._seconds_per_byte * _compute_cost(locations))
         requests: dict[asyncio.Task[Receipt | NearcubeError], Peer] = {}
         errors: list[NearcubeError] = []
@@ -75,9 +80,9 @@ class SecondCopies:
         finally:
             for request in requests:
                 request.cancel()
-        if errors and all(isinstance(error, OutOfSpaceError) for error in errors):
+        if all(isinstance(error, OutOfSpaceError) for error in errors):
             raise OutOfSpaceError(f"no node has space for the second copy: {errors[0]}")
-        raise UnavailableError(f"no node accepts the second copy: {errors[0] if errors else 'none is live'}")
+        raise UnavailableError(f"no node accepts the second copy: {errors[0]}")
 
     async def _rank_peers(self, byte_count: int, holders: Collection[str]) -> list[Peer]:
         nodes = await self._context.peer_table.get_nodes()

@@ -22,6 +22,7 @@ from nearcube.storage.threads import DISK_THREADS
 
 _OBJECT_DIRECTORY = "objects"
 _PREFIX_LENGTH = 3  # 4,096 directories: with 2 million objects, a lookup by id lists 500 names.
+MAX_CACHED_BYTES = 4 << 20
 _FILE_NAME = re.compile(r"([0-9a-f]{64})\.([0-9a-z]{1,32})")
 
 
@@ -55,6 +56,7 @@ class ObjectStore:
         self._data_directory = str(data_directory)
         self._directory = str(data_directory / _OBJECT_DIRECTORY)
         self._lock = threading.Lock()
+        self._staged_paths: set[str] = set()
         self._condemned: set[Copy] = set()
         self._pin_counts: Counter[str] = Counter()
         self._durable_directories: set[str] = set()
@@ -71,10 +73,17 @@ class ObjectStore:
         """Yield unused paths in the staging directory, and afterwards delete them in the background."""
         prefix = f"{self._staging_directory}/{secrets.token_hex(8)}"
         paths = [f"{prefix}-{index}" for index in range(count)]
+        self._staged_paths.update(paths)
         try:
             yield paths
         finally:
+            self._staged_paths.difference_update(paths)
             DISK_THREADS.start(_remove_paths, paths)
+
+    def remove_staging_leftovers(self) -> None:
+        """Delete staged files without an owner, such as one that a thread created after its cancellation."""
+        paths = [entry.path for entry in os.scandir(self._staging_directory)]
+        _remove_paths([path for path in paths if path not in self._staged_paths])
 
     @contextmanager
     def pin_object(self, object_id: str) -> Iterator[None]:
@@ -111,9 +120,9 @@ class ObjectStore:
             sync_directory(self._directory)
             self._durable_directories.add(directory)
 
-    def release_page_cache(self, copy: Copy) -> None:
-        """Free the cached pages of `copy`, so that the next object reuses them and tiles stay cached."""
-        if hasattr(os, "posix_fadvise"):
+    def release_page_cache(self, copy: Copy, size: int) -> None:
+        """Drop a large, unpinned `copy` from the page cache, so that the next object reuses its pages."""
+        if size > MAX_CACHED_BYTES and copy.id not in self._pin_counts and hasattr(os, "posix_fadvise"):
             with suppress(FileNotFoundError), open(self.get_path(copy), "rb", buffering=0) as file:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
@@ -153,6 +162,7 @@ class ObjectStore:
             with self.open_copy(copy) as reader:
                 for _, extent in reader.marker.list_extents():
                     reader.read_extent(extent)
+                self.release_page_cache(copy, reader.size)
                 return create_record(reader.marker.header, reader.marker_digest, reader.size)
         except (OSError, CorruptObjectError) as error:
             if is_copy_damaged(error):
@@ -195,7 +205,7 @@ def _remove_paths(paths: list[str]) -> None:
         if os.path.isdir(path):
             shutil.rmtree(path, ignore_errors=True)
         else:
-            os.unlink(path)
+            Path(path).unlink(missing_ok=True)
 
 
 def is_copy_damaged(error: BaseException) -> bool:

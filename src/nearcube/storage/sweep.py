@@ -25,6 +25,7 @@ class Sweeper:
     async def sweep_copies(self, keep_ids: Collection[str]) -> SweepResult:
         """Delete the unneeded copies, except those of `keep_ids` that have no record."""
         async with self._lock:
+            await DISK_THREADS.run(self._store.remove_staging_leftovers)
             candidates = await self.restore_copies(keep_ids)
             if not candidates:
                 return SweepResult(0, 0)
@@ -53,24 +54,26 @@ class Sweeper:
     async def _classify_copies(
         self, copies: list[Copy], keep_ids: Collection[str]
     ) -> tuple[list[Copy], list[str]]:
-        settings = self._context.settings
-        unneeded, restorable_ids = [], []
+        context = self._context
+        unneeded, unnamed, restorable_ids = [], [], []
         for batch in records.split_batches(copies, 2048):
-            saved = await records.read_records(self._context.catalog, {copy.id for copy in batch})
-            nodes = await self._context.peer_table.get_nodes()
+            saved = await records.read_records(context.catalog, {copy.id for copy in batch})
             for copy in batch:
                 record = saved.get(copy.id)
                 if record is None:
                     if copy.id not in keep_ids:
                         unneeded.append(copy)
-                    continue
-                live_count = sum(nodes[name].is_live for name in record.nodes if name in nodes)
-                if record.attempt != copy.attempt:
-                    if live_count:  # Otherwise a build may adopt this attempt in place of the lost one.
-                        unneeded.append(copy)
-                elif settings.name not in record.nodes:
-                    if live_count >= settings.replica_count:
-                        unneeded.append(copy)
-                    else:
-                        restorable_ids.append(copy.id)
+                elif record.attempt != copy.attempt or context.settings.name not in record.nodes:
+                    unnamed.append((copy, record))
+        if unnamed:
+            await context.registration.wait_for_liveness()
+            live_names = {
+                node.name for node in (await context.peer_table.get_nodes(max_age=0)).values() if node.is_live
+            }
+        for copy, record in unnamed:
+            live_count = len(live_names.intersection(record.nodes))
+            if record.attempt == copy.attempt and live_count < context.settings.replica_count:
+                restorable_ids.append(copy.id)
+            elif live_count:  # Otherwise a build may adopt this attempt in place of the lost one.
+                unneeded.append(copy)
         return unneeded, restorable_ids

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import AsyncIterator, Awaitable, Mapping
-from contextlib import ExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass
 
 from nearcube.errors import ConflictError, UnavailableError
@@ -13,7 +13,7 @@ from nearcube.spec.units import BuildUnit, CellFailure, ExportUnit, UnitReport
 from nearcube.storage.disk import Reservation, is_out_of_space
 from nearcube.storage.repair import find_intact_copy
 from nearcube.storage.service import ObjectService
-from nearcube.storage.store import Copy
+from nearcube.storage.store import MAX_CACHED_BYTES, Copy
 from nearcube.storage.threads import DISK_THREADS
 from nearcube.worker import metrics
 from nearcube.worker.admission import FairSemaphore
@@ -22,7 +22,7 @@ from nearcube.worker.tasks import Task, TaskFailedError, TilesRequiredError
 
 logger = logging.getLogger(__name__)
 
-_MAX_CACHED_BYTES = 4 << 20  # Larger objects leave the page cache once the model and the peer have read them.
+_MIN_BACKLOG_BYTES = 4 << 20  # Charged for a smaller cell, to bound the number of uncommitted cells too.
 _MAX_MESSAGE_LENGTH = 16_000  # A unit's report must fit into one catalog transaction.
 
 
@@ -33,7 +33,7 @@ class Production:
     objects: ObjectService
     pool: WorkerPool
     worker_slots: FairSemaphore
-    commit_slots: asyncio.Semaphore  # Stops the workers when too many finished cells wait for their commits.
+    commit_backlog: FairSemaphore  # Bytes of finished cells that may wait for their commits.
 
 
 class ArtifactProducer:
@@ -44,9 +44,10 @@ class ArtifactProducer:
         production: Production,
         fence: Mapping[str, int],
         replaceable: Mapping[str, int],
-        resources: ExitStack,
+        resources: AsyncExitStack,
     ) -> None:
         self.saves: list[asyncio.Task[None]] = []
+        self.sizes: dict[Copy, int] = {}
         self._production = production
         self._store = production.objects.context.store
         self._fence = fence
@@ -72,9 +73,7 @@ class ArtifactProducer:
         with metrics.TASK_SECONDS.labels(task.header.kind).time():
             record = await self._production.pool.run_task(task)
         check_failpoint("commit.staged")
-        if record.size > _MAX_CACHED_BYTES:
-            copy = Copy(task.header.id, record.attempt)
-            self._resources.callback(DISK_THREADS.start, self._store.release_page_cache, copy)
+        self.sizes[Copy(task.header.id, record.attempt)] = record.size
         self.saves.append(asyncio.create_task(self._save_object(task, record, reservation)))
 
     async def _save_object(self, task: Task, record: ObjectRecord, reservation: Reservation) -> None:
@@ -98,7 +97,7 @@ async def produce_artifacts(
 ) -> AsyncIterator[ArtifactProducer]:
     """Hold a worker slot for the block, and then wait for its objects' commits, even if the block failed."""
     errors: list[BaseException | None] = []
-    with ExitStack() as resources:
+    async with AsyncExitStack() as resources:
         producer = ArtifactProducer(production, fence, unit.replaceable, resources)
         try:
             async with production.worker_slots.acquire(unit.user, unit.job_id):
@@ -106,13 +105,18 @@ async def produce_artifacts(
                     yield producer
                 except Exception as error:
                     errors.append(error)
-                await production.commit_slots.acquire()
-                resources.callback(production.commit_slots.release)
+                byte_count = max(sum(producer.sizes.values()), _MIN_BACKLOG_BYTES)
+                await resources.enter_async_context(
+                    production.commit_backlog.acquire(unit.user, unit.job_id, byte_count)
+                )
             # A failed save comes first: a model's failure is final, and would leave the cube unsaved.
             errors[:0] = await asyncio.gather(*producer.saves, return_exceptions=True)
         finally:
             for save in producer.saves:
                 save.cancel()
+    for copy, size in producer.sizes.items():
+        if size > MAX_CACHED_BYTES:
+            DISK_THREADS.start(production.objects.context.store.release_page_cache, copy, size)
     if first_error := next(filter(None, errors), None):
         raise first_error
 

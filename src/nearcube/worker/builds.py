@@ -12,7 +12,6 @@ import msgspec
 from nearcube.errors import OutOfSpaceError, UnavailableError
 from nearcube.spec.encoding import digest_bytes, encode, encode_canonical
 from nearcube.spec.results import ObjectLocation
-from nearcube.spec.scenes import unpack_scene
 from nearcube.spec.stamps import CubeStamp, PredictionStamp
 from nearcube.spec.units import BuildCell, BuildUnit, UnitReport
 from nearcube.storage.download import download_object
@@ -92,13 +91,12 @@ class BuildRun:
         )
 
     def _plan_cells(self) -> list[_PlannedCell]:
-        scene_times = [unpack_scene(scene).time for scene in self._unit.scenes]
         return [
             _PlannedCell(
                 cell,
                 self._plan_object(cell, cell.cube_stamp),
                 self._plan_object(cell, cell.prediction_stamp) if cell.prediction_stamp else None,
-                estimate_value_count(cell, self._unit.recipe, scene_times),
+                estimate_value_count(cell, self._unit),
             )
             for cell in self._unit.cells
         ]

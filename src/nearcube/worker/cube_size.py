@@ -1,17 +1,27 @@
 """The size of a cube, estimated before it is built, for disk reservations and memory admission."""
 
-from collections.abc import Sequence
+from functools import lru_cache
 
-from nearcube.spec.recipe import Recipe
-from nearcube.spec.scenes import compute_solar_day
-from nearcube.spec.units import BuildCell
+from nearcube.spec.scenes import compute_solar_day, unpack_scene
+from nearcube.spec.units import BuildCell, BuildUnit
 
 
-def estimate_value_count(cell: BuildCell, recipe: Recipe, scene_times: Sequence[float]) -> int:
-    """Return time steps x bands x pixels. `scene_times` has the time of each scene of the unit."""
+@lru_cache(maxsize=8192)
+def _read_scene_time(packed_scene: bytes) -> float:
+    return unpack_scene(packed_scene).time
+
+
+def estimate_value_count(cell: BuildCell, unit: BuildUnit) -> int:
+    """Return time steps x bands x pixels."""
+    recipe = unit.recipe
     if recipe.composite is None:
         longitude = cell.cell.longitude
-        step_count = len({compute_solar_day(scene_times[index], longitude) for index in cell.scene_indices})
+        step_count = len(
+            {
+                compute_solar_day(_read_scene_time(unit.scenes[index]), longitude)
+                for index in cell.scene_indices
+            }
+        )
     elif recipe.composite.period == "all":
         step_count = 1
     else:

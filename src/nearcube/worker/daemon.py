@@ -28,7 +28,7 @@ from nearcube.worker.pool import WorkerPool
 
 logger = logging.getLogger(__name__)
 
-_UNCOMMITTED_CELLS_PER_WORKER = 8
+_COMMIT_BACKLOG_BYTES_PER_WORKER = 256 << 20
 
 
 async def run_node(settings: NodeSettings) -> None:
@@ -63,8 +63,8 @@ async def run_node(settings: NodeSettings) -> None:
         worker_slots = FairSemaphore(settings.worker_count)
         metrics.WORKERS_BUSY.set_function(lambda: worker_slots.used)
         metrics.CELLS_QUEUED.set_function(lambda: worker_slots.waiting_count)
-        commit_slots = asyncio.Semaphore(_UNCOMMITTED_CELLS_PER_WORKER * settings.worker_count)
-        production = Production(objects, pool, worker_slots, commit_slots)
+        commit_backlog = FairSemaphore(_COMMIT_BACKLOG_BYTES_PER_WORKER * settings.worker_count)
+        production = Production(objects, pool, worker_slots, commit_backlog)
 
         async def run_unit(unit: Unit, fence: Mapping[str, int]) -> UnitReport:
             match unit:

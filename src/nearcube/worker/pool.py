@@ -94,8 +94,8 @@ def _get_hang_timeout(task: tasks.Task) -> float:
 class WorkerPool:
     """Runs each task in an idle worker process, or in a new one. The caller limits the concurrency."""
 
-    def __init__(self, node_name: str, server_module: str = "nearcube.worker.fork_server") -> None:
-        self._command = [sys.executable, "-P", "-m", server_module, node_name]
+    def __init__(self, node_name: str) -> None:
+        self._command = [sys.executable, "-P", "-m", "nearcube.worker.fork_server", node_name]
         self._server: subprocess.Popen[bytes] | None = None
         self._control = socket.socket(socket.AF_UNIX)
         self._control_lock = asyncio.Lock()

@@ -135,6 +135,19 @@ async def test_nothing_is_committed_until_a_peer_has_the_second_copy(two_nodes):
     await assert_saved_twice(two_nodes, object_id)
 
 
+async def test_a_node_that_reaches_no_live_peer_reports_it_and_keeps_its_copy(two_nodes, monkeypatch):
+    async def refuse_call(*arguments):
+        raise UnavailableError("partitioned")
+
+    node = two_nodes[0]
+    node.context.peers.call = refuse_call
+    monkeypatch.setattr("nearcube.storage.committer.ISOLATION_TIMEOUT", 0.1)
+    object_id, record = node.install_object(b"cube")
+    with pytest.raises(UnavailableError, match="partitioned"):
+        await node.commit_object(object_id, record)
+    assert node.store.verify_copy(Copy(object_id, record.attempt)) == record
+
+
 async def test_a_peer_that_does_not_answer_is_replaced_and_then_avoided(three_nodes):
     node, stalled_peer, _ = three_nodes
     stalled_requests = []
