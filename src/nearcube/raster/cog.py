@@ -27,7 +27,8 @@ Tile = NDArray[Any]  # (row, column, layer).
 _DEFLATE, _ZSTANDARD = 8, 50000  # Values of the Compression field.
 _COMPRESSORS: dict[int, Callable[[Any], Any]] = {
     _DEFLATE: lambda tile: imagecodecs.deflate_encode(tile, level=3),
-    _ZSTANDARD: lambda tile: zstandard.compress(tile, 1),
+    # Level -1 has no entropy coder, which gains little on floats.
+    _ZSTANDARD: lambda tile: zstandard.compress(tile, -1 if tile.dtype.kind == "f" else 1),
 }
 _FIELD_TYPES = {"|S1": 2, "<u2": 3, "<u4": 4, "<f8": 12, "<u8": 16}
 _SAMPLE_FORMATS = {"u": 1, "i": 2, "f": 3}

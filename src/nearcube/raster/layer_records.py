@@ -1,30 +1,19 @@
-"""Describes stored layers, mask rules and jobs to the kernels."""
+"""Describes stored layers and mask rules to the kernels."""
 
 import math
 from collections.abc import Sequence
 from functools import lru_cache
 
 import numpy as np
-from numpy.typing import NDArray
 
-from nearcube.raster.kernels.tables import FLOAT, JOB, LAYER, MASK_RULE, PART, SIGNED, UNSIGNED
+from nearcube.raster.kernels.tables import FLOAT, LAYER, MASK_RULE, PART, SIGNED, UNSIGNED
 from nearcube.raster.pack_blocks import BlockIndex
 from nearcube.raster.pack_codec import get_sample_type
 from nearcube.raster.workspace import KernelRecord, get_address
 from nearcube.spec.recipe import MaskRule
 from nearcube.spec.scenes import Granule
 
-Jobs = NDArray[np.void]
-
 _SAMPLE_KINDS = {"u": UNSIGNED, "i": SIGNED, "f": FLOAT}
-
-
-def create_jobs(job_count: int, **columns: object) -> Jobs:
-    """Return an array of JOB records. Omitted fields are 0."""
-    jobs = np.zeros(job_count, JOB)
-    for name, values in columns.items():
-        jobs[name] = values
-    return jobs
 
 
 def create_layer_record(

@@ -7,9 +7,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from nearcube.raster.errors import CorruptPackError
-from nearcube.raster.kernels.resampling import resample_planes, run_jobs
+from nearcube.raster.job_lists import JobList, Jobs, create_jobs
+from nearcube.raster.kernels.resampling import resample_planes
 from nearcube.raster.kernels.tables import BLOCK_MISSING, NODATA, SUCCEEDED
-from nearcube.raster.layer_records import Jobs, create_jobs
 from nearcube.raster.missing_inputs import MissingInputs
 from nearcube.raster.pixel_maps import SourceGrid
 from nearcube.raster.sampling import CellSampler
@@ -64,7 +64,7 @@ class DayMosaics:
         layouts: dict[tuple[SourceGrid | None, ...], int] = {}
         self._layout_indices = [layouts.setdefault(layers.grids, len(layouts)) for layers in self._layers]
         self._grids_by_layer = list(zip(*layouts, strict=True))
-        self._band_jobs: dict[object, tuple[Jobs, int]] = {}
+        self._band_jobs: dict[object, JobList] = {}
 
     def get_work_grid(self, bands: Sequence[int]) -> WorkGrid:
         """Return the smallest work grid that represents the source `bands` and the masks."""
@@ -86,12 +86,11 @@ class DayMosaics:
         key = self._grids_by_layer[band], work_grid
         if key not in self._band_jobs:
             self._band_jobs[key] = self._create_band_jobs(*key)
-        jobs, scratch_size = self._band_jobs[key]
-        jobs["layer"] = self._addresses[:, band]
-        bilinear = self._sampler.rule.resampling == "bilinear" or None
-        scratch = get_buffer("window", (scratch_size,))
-        if run_jobs(jobs, self.get_owners(work_grid), stack, nodata, scratch, bilinear):
-            self._report_failures(jobs, self._layers, band)
+        job_list = self._band_jobs[key]
+        job_list.jobs["layer"] = self._addresses[:, band]
+        is_bilinear = self._sampler.rule.resampling == "bilinear"
+        if job_list.run_jobs(self.get_owners(work_grid), stack, nodata, is_bilinear):
+            self._report_failures(job_list.jobs, self._layers, band)
 
     def _read_masks(
         self, days: Sequence[Sequence[Scene]], owners: NDArray[np.int16]
@@ -117,8 +116,8 @@ class DayMosaics:
                 is_first=rank == 0,
                 clear_state=rank,
             )
-            scratch_size = max((sampling.scratch_size for sampling in samplings.values()), default=0)
-            if run_jobs(jobs, owners, owners, float(NODATA), get_buffer("window", (scratch_size,)), None):
+            job_list = JobList(jobs, owners, [[sampling] for sampling in samplings.values()])
+            if job_list.run_jobs(owners, owners, float(NODATA)):
                 self._report_failures(jobs, scenes, MASK)
             results = zip(open_days, scenes, jobs["has_clear"].tolist(), strict=True)
             contributions += [(day, rank, layers) for day, layers, has_clear in results if has_clear]
@@ -127,25 +126,25 @@ class DayMosaics:
             open_days = [day for day, has_nodata in gaps if has_nodata and rank < len(days[day])]
         return contributions
 
-    def _create_band_jobs(self, grids: Sequence[SourceGrid | None], work_grid: WorkGrid) -> tuple[Jobs, int]:
+    def _create_band_jobs(self, grids: Sequence[SourceGrid | None], work_grid: WorkGrid) -> JobList:
         addresses = np.zeros((3, len(grids)), np.int64)
-        scratch_size = 0
+        windows = []
         for index, (grid, mask_grid) in enumerate(zip(grids, self._grids_by_layer[MASK], strict=True)):
             if grid is None:
                 continue
             sampling = self._sampler.get_sampling(grid, work_grid, False)
             addresses[0, index] = sampling.record.address
-            scratch_size = max(scratch_size, sampling.scratch_size)
+            windows.append([sampling])
             if mask_grid and (index_map := self._sampler.get_mask_index_map(grid, mask_grid, work_grid)):
                 mask_sampling = self._sampler.get_sampling(mask_grid, work_grid, True)
                 addresses[1:, index] = mask_sampling.record.address, index_map.address
-                scratch_size = max(scratch_size, 2 * sampling.scratch_size + mask_sampling.scratch_size)
+                windows[-1] += [mask_sampling, sampling]  # The last is the band without masked pixels.
         jobs = self._jobs.copy()
         jobs["sampling"], jobs["mask_sampling"], jobs["mask_index_map"] = addresses[:, self._layout_indices]
         jobs["mask_layer"] = self._addresses[:, MASK]
         jobs["plane_offset"] = self._plane_indices * work_grid.plane_size
         jobs["owner_offset"] = self._days * work_grid.plane_size if self._has_mask else 0
-        return jobs, scratch_size
+        return JobList(jobs, self.get_owners(work_grid), windows)
 
     def _report_failures(self, jobs: Jobs, scenes: Sequence[SceneLayers], layer_index: int) -> None:
         for status, layers in zip(jobs["status"].tolist(), scenes, strict=True):

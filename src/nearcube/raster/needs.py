@@ -11,10 +11,11 @@ from numpy.typing import ArrayLike, NDArray
 
 from nearcube.raster.caches import SizedCache
 from nearcube.raster.errors import CorruptPackError
-from nearcube.raster.kernels.resampling import run_jobs
+from nearcube.raster.job_lists import create_jobs
+from nearcube.raster.kernels.jobs import run_jobs
 from nearcube.raster.kernels.tables import NODATA, SOURCE, SUCCEEDED
 from nearcube.raster.kernels.windows import flag_job_blocks
-from nearcube.raster.layer_records import create_jobs, create_layer_record
+from nearcube.raster.layer_records import create_layer_record
 from nearcube.raster.pack_blocks import Blocks, Layer, accumulate_sizes
 from nearcube.raster.pixel_maps import get_source_grid
 from nearcube.raster.sampling import CellSampler
@@ -92,6 +93,8 @@ class GroupNeeds:
         jobs = sampling.jobs.copy()
         jobs["layer"], jobs["owner"] = layer.address, NODATA
         states = np.full((1, sampling.pixel_count + _PLANE_SLACK), NODATA, np.int16)
+        flags = np.empty(len(sampling.flag_cells), np.uint8)
+        flag_job_blocks(jobs, states, flags)
         run_jobs(jobs, states, states, float(NODATA), get_buffer("window", (sampling.scratch_size,)), None)
         if (jobs["status"] >= 0).any():
             raise CorruptPackError("", f"checksum mismatch in a block of {blocks.layer.key}")

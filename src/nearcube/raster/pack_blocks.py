@@ -77,10 +77,14 @@ class Layer(Record, frozen=True):
         return (rows[:, None] * np.uint32(self.block_column_count) + columns).ravel()
 
 
-def choose_block_size(source_block_height: int, source_block_width: int) -> int:
-    """Return the largest block size that divides a source block, or the largest of all if none does."""
-    sizes = (size for size in BLOCK_SIZES if source_block_height % size == source_block_width % size == 0)
-    return next(sizes, BLOCK_SIZES[0])
+def choose_block_size(source_block_height: int, source_block_width: int, raster_width: int) -> int:
+    """Return the largest suitable block size that divides a source block; any divides 0.
+
+    A narrow raster is read in small windows, for which the largest blocks are mostly waste.
+    """
+    sizes = BLOCK_SIZES if raster_width >= 1024 else BLOCK_SIZES[1:]
+    divisors = (size for size in sizes if source_block_height % size == source_block_width % size == 0)
+    return next(divisors, sizes[0])
 
 
 @dataclass(frozen=True, slots=True, eq=False)

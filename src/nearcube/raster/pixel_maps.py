@@ -39,11 +39,8 @@ class SourceGrid:
         return bool(self.transform[1] or self.transform[3])
 
     def compute_ratios(self, geobox: GeoBox) -> list[float]:
-        """Return the nominal size of a pixel of `geobox` in rows and in columns of this grid."""
-        if self.crs == f"EPSG:{geobox.epsg}" and not self.is_rotated:
-            return [geobox.resolution / abs(step) for step in (self.transform[4], self.transform[0])]
-        resolution = geobox.resolution * _describe_crs(f"EPSG:{geobox.epsg}")[1]
-        return [resolution / size for size in self.pixel_size]
+        """Return the size of a pixel of `geobox` in rows and in columns of this grid."""
+        return _compute_ratios(self, geobox.epsg, geobox.resolution)
 
     def locate_points(self, x: Floats, y: Floats) -> tuple[Floats, Floats]:
         """Return the fractional (row, column) of points in the grid's CRS."""
@@ -102,6 +99,21 @@ def _get_transformer(epsg: int, crs: str) -> pyproj.Transformer | None:
     if crs == f"EPSG:{epsg}":
         return None
     return pyproj.Transformer.from_crs(epsg, crs, always_xy=True)
+
+
+@lru_cache(maxsize=1024)
+def _compute_ratios(grid: SourceGrid, epsg: int, resolution: float) -> list[float]:
+    """Measure at the centre of the raster: a ratio that differed between cells would make seams."""
+    a, b, c, d, e, f = grid.transform
+    centre = c + (a * grid.width + b * grid.height) / 2, f + (d * grid.width + e * grid.height) / 2
+    transformer = _get_transformer(epsg, grid.crs)
+    if transformer:
+        centre = transformer.transform(*centre, direction="INVERSE")
+    x, y = centre[0] + np.array([0, resolution, 0]), centre[1] - np.array([0, 0, resolution])
+    with np.errstate(invalid="ignore"):
+        positions = grid.locate_points(*(transformer.transform(x, y) if transformer else (x, y)))
+        ratios = [math.hypot(*(axis[1:] - axis[0])) for axis in positions]
+    return [round(ratio, 6) if math.isfinite(ratio) else 1.0 for ratio in ratios]
 
 
 def split_positions(positions: Floats, length: int) -> tuple[NDArray[np.int32], NDArray[np.float32]]:

@@ -7,6 +7,7 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
+from nearcube.errors import InvalidRequestError
 from nearcube.raster.kernels.simd import LANES
 from nearcube.raster.kernels.tables import SAMPLING
 from nearcube.raster.kernels.windows import compute_scratch_size
@@ -18,6 +19,9 @@ from nearcube.spec.recipe import ReadRule
 
 _MAX_MASKED_PIXEL_RATIO = 8  # Coarser band pixels, in mask pixels, are not tested against the mask.
 _MIN_WIDENING_RATIO = 1.05  # As in GDAL, a smaller reduction in resolution keeps the 2 x 2 kernel.
+# Window offsets are int32, and block ranges int16.
+_MAX_WINDOW_PIXELS = 1 << 30
+_MAX_WINDOW_SIDE = 500_000
 _CLASS_ROW_COUNT = 8  # Rows of a cell that share block ranges if the map is not separable.
 
 
@@ -31,6 +35,11 @@ class Sampling:
     block_rows: range
     block_columns: range
     scratch_size: int
+
+    @property
+    def block_count(self) -> int:
+        """Number of blocks in the window."""
+        return len(self.block_rows) * len(self.block_columns)
 
 
 class _AxisSpan:
@@ -99,11 +108,15 @@ class CellSampler:
         self, grid: SourceGrid, mask_grid: SourceGrid, work_grid: WorkGrid
     ) -> KernelRecord | None:
         """Return the map from a band's window to the mask's, if bilinear neighbours are to be tested."""
-        if not self._get_radii(grid) or grid.crs != mask_grid.crs or grid.is_rotated or mask_grid.is_rotated:
+        radii = self._get_radii(grid)
+        if not radii or grid.crs != mask_grid.crs or grid.is_rotated or mask_grid.is_rotated:
             return None
-        sizes = zip(grid.pixel_size, mask_grid.pixel_size, strict=True)
-        if any(size > _MAX_MASKED_PIXEL_RATIO * mask_size for size, mask_size in sizes):
-            return None
+        axes = zip(
+            radii, grid.pixel_size, self._get_mask_reaches(mask_grid), mask_grid.pixel_size, strict=True
+        )
+        for radius, size, mask_reach, mask_size in axes:
+            if size > _MAX_MASKED_PIXEL_RATIO * mask_size or radius * size > (mask_reach + 0.5) * mask_size:
+                return None
         band, mask = self.get_sampling(grid, work_grid, False), self.get_sampling(mask_grid, work_grid, True)
         if (band, mask) not in self._mask_index_maps:
             a, _, c, _, e, f = grid.transform
@@ -124,6 +137,12 @@ class CellSampler:
             self._pixel_maps[grid] = compute_pixel_map(self.geobox, grid)
         return self._pixel_maps[grid]
 
+    def _get_mask_reaches(self, mask_grid: SourceGrid) -> list[int]:
+        """Return the mask rows and columns from a pixel to its farthest tested bilinear neighbour."""
+        return [
+            max(math.ceil(ratio), _MAX_MASKED_PIXEL_RATIO) for ratio in mask_grid.compute_ratios(self.geobox)
+        ]
+
     def _get_radii(self, grid: SourceGrid) -> list[float]:
         """Return the bilinear kernel's row and column radius, or nothing if it equals nearest."""
         if self.rule.resampling == "nearest":
@@ -142,8 +161,7 @@ class CellSampler:
         margins = [0, 0]
         if is_mask:
             if self.rule.resampling == "bilinear":
-                ratios = grid.compute_ratios(self.geobox)
-                margins = [math.ceil(max(ratio, _MAX_MASKED_PIXEL_RATIO)) + 1 for ratio in ratios]
+                margins = [reach + 1 for reach in self._get_mask_reaches(grid)]
             if self.rule.mask and self.rule.mask.buffer:
                 reaches = _compute_buffer_reaches(self.rule.mask.buffer, grid.pixel_size)
                 margins = [margins[0] + int(reaches[0]), margins[1] + len(reaches) - 1]
@@ -164,7 +182,13 @@ class CellSampler:
         )
         top, left = row_span.pixels.start, column_span.pixels.start
         height, stride = len(row_span.pixels), round_up(len(column_span.pixels), LANES)
-        scratch_size = compute_scratch_size(height * stride, len(row_span.blocks) * len(column_span.blocks))
+        if height * stride > _MAX_WINDOW_PIXELS or max(height, stride) > _MAX_WINDOW_SIDE:
+            raise InvalidRequestError(
+                f"a cell spans {stride} x {height} pixels of a source file; the limits are {_MAX_WINDOW_SIDE} "
+                f"a side and {_MAX_WINDOW_PIXELS} in all. Reduce grid.cell_size or grid.resolution"
+            )
+        scratch_size = compute_scratch_size(height * stride)
+        needs_fill = row_span.needs_fill or column_span.needs_fill
         record = KernelRecord(
             SAMPLING,
             index_map=create_index_map(rows, columns, stride, top * stride + left),
@@ -175,7 +199,8 @@ class CellSampler:
             left=left,
             height=height,
             stride=stride,
-            needs_fill=row_span.needs_fill or column_span.needs_fill,
+            needs_fill=needs_fill,
+            is_streamed=pixel_map.is_separable and not needs_fill,
             first_block_row=row_span.blocks.start,
             first_block_column=column_span.blocks.start,
             block_row_count=len(row_span.blocks),

@@ -12,6 +12,7 @@ from nearcube.raster.errors import CorruptPackError
 from nearcube.raster.kernels.tables import SOURCE
 from nearcube.raster.layer_records import create_layer_record
 from nearcube.raster.pack import PREFIX, Pack, get_offset_applied
+from nearcube.raster.pack_blocks import LayerKey
 from nearcube.raster.pixel_maps import SourceGrid, get_source_grid
 from nearcube.raster.variables import STORED_UNITS
 from nearcube.raster.workspace import KernelRecord, get_address
@@ -35,6 +36,11 @@ class SceneLayers:
         self.descriptors = self._sources["descriptor"]
         self._granules = (*scene.bands, scene.mask if recipe.read_rule.mask else None)
 
+        block_sizes: dict[LayerKey, int] = {}
+        for pack in self._packs:
+            for key, blocks in pack.layers.items():
+                if block_sizes.setdefault(key, blocks.layer.block_size) != blocks.layer.block_size:
+                    raise CorruptPackError(pack.path, f"another pack has {key} with another block size")
         attachments = {name: data for pack in self._packs for name, data in pack.attachments.items()}
         offset_applied = get_offset_applied(scene, attachments) if scene.offset_evidence else False
         source_addresses = range(get_address(self._sources), 2**63 - 1, SOURCE.itemsize)

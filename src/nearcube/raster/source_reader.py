@@ -68,7 +68,7 @@ class SourceRaster:
             raise SourceFormatError(
                 f"the raster exceeds {MAX_SAMPLES} samples, or its tiles exceed {_MAX_TILE_PIXELS} pixels"
             )
-        block_size = choose_block_size(*self._tile_shape)
+        block_size = choose_block_size(*self._tile_shape, header.width)
         self.layers = [Layer(granule_id, index, header, block_size) for index in range(band_count)]
 
     def map_blocks_to_tiles(self) -> NDArray[np.intp]:

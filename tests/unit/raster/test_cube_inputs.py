@@ -75,6 +75,13 @@ def test_damage_after_a_build_names_the_pack(tmp_path, layer_index):
         assert error.value.path == str(paths[layer_index])
 
 
+def test_packs_with_different_block_sizes_are_refused(tmp_path):
+    sources = [create_scene(1, 0, block_size=size) for size in (16, 32)]
+    paths = [write_pack(tmp_path, encode_needed_blocks(source, RECIPE.read_rule)) for source in sources]
+    with pytest.raises(CorruptPackError, match="block size"):
+        build_object(tmp_path, RECIPE, sources[:1], packs={sources[0].scene.key: paths})
+
+
 def test_pack_replaced_at_the_same_path_is_read_again(tmp_path):
     source = create_scene(1, 0)
     path = write_pack(tmp_path, [])

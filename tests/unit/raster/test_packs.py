@@ -85,4 +85,5 @@ def test_block_encoding_is_stable(blocks):
 
 
 def test_block_size_divides_source_blocks():
-    assert [choose_block_size(*shape) for shape in [(1024, 512), (96, 128), (240, 240)]] == [64, 32, 16]
+    cases = [(1024, 512, 5490), (96, 128, 5490), (240, 240, 5490), (256, 256, 549)]
+    assert [choose_block_size(*case) for case in cases] == [64, 32, 16, 32]

@@ -7,9 +7,18 @@ rows of upsampled bands and most runs of equal high bytes; see journal/pixel-pat
 import numpy as np
 
 from nearcube.raster.kernels.jit import inline, kernel, subroutine
-from nearcube.raster.kernels.memory import Array, Pointer, get_pointer, get_row, offset_pointer
+from nearcube.raster.kernels.memory import (
+    Array,
+    Pointer,
+    Row,
+    get_item_size,
+    get_pointer,
+    get_row,
+    offset_pointer,
+)
 from nearcube.raster.kernels.resampling import gather, locate_row
 from nearcube.raster.kernels.simd import (
+    LANE_INDICES,
     LANES,
     WIDE_LANES,
     broadcast,
@@ -84,7 +93,49 @@ def _compress_block(data: Pointer, size: int, distance: int, output: Pointer) ->
         output[end + 1] = distance >> 8
         end = _write_length(output, end + 2, match_code)
         literal_start = position
-    return _write_literals(output, end, offset_pointer(data, literal_start), size - literal_start, end & 0)
+    return _write_literals(output, end, offset_pointer(data, literal_start), size - literal_start, 0)
+
+
+@subroutine
+def _shuffle_rows(
+    source: Pointer,
+    index_map: Row,
+    first_row: int,
+    row_count: int,
+    width: int,
+    empty_bits: int,
+    fill_bits: int,
+    streams: Pointer,
+) -> bool:
+    """Resample rows into one stream for each byte of a value, and return whether any value has data."""
+    item_size, stream_size = get_item_size(source), row_count * width
+    row_offsets = get_pointer(index_map.row_offsets, np.int64)
+    contiguous_end = index_map.stride - LANES if index_map.is_contiguous else 0
+    differences = broadcast(0, source)
+    for row in range(row_count):
+        start = row * width
+        if row and width >= WIDE_LANES and row_offsets[first_row + row] == row_offsets[first_row + row - 1]:
+            for byte in range(item_size):
+                target = offset_pointer(streams, byte * stream_size + start)
+                for column in range(0, width, WIDE_LANES):
+                    index = min(column, width - WIDE_LANES)
+                    store(target, index, load_wide(target, index - width))
+            continue
+        base, offsets = locate_row(index_map, source, first_row + row)
+        for column in range(0, width, LANES):
+            values = load(base, column) if column < contiguous_end else gather(base, load(offsets, column))
+            differences |= values ^ empty_bits
+            if item_size > 2:
+                values = select(values == empty_bits, fill_bits, values)
+            remaining_count = stream_size - start - column
+            for byte in range(item_size):
+                index = byte * stream_size + start + column
+                stream_bytes = convert(values >> 8 * byte, np.uint8)
+                if remaining_count < LANES:  # The next stream begins within this vector.
+                    is_inside = load(get_pointer(LANE_INDICES, np.int16), 0) < remaining_count
+                    stream_bytes = select(is_inside, stream_bytes, load(streams, index))
+                store(streams, index, stream_bytes)
+    return bool(reduce_or(differences))
 
 
 @kernel
@@ -101,40 +152,27 @@ def encode_frames(
 ) -> int:
     """Resample each of the integer `planes` and append its frame to `output`; return the total size.
 
-    Values equal to `empty_bits` are written as `fill_bits`. A plane with no other value gets no frame, and
-    0 in `sizes`. `scratch` holds one block of `block_row_count` rows.
+    A plane of nothing but `empty_bits` gets no frame, and 0 in `sizes`. In 32-bit planes, `empty_bits` is
+    written as `fill_bits`. `scratch` holds one block of `block_row_count` rows.
     """
     index_map = get_row(index_map_address, INDEX_MAP)
-    height, item_size, is_contiguous = index_map.row_count, planes.itemsize, index_map.is_contiguous
-    contiguous_end = index_map.stride - LANES if is_contiguous else 0
+    height, item_size = index_map.row_count, planes.itemsize
     block_count = (height + block_row_count - 1) // block_row_count
     shuffled = get_pointer(scratch, np.uint8)
-    empty = broadcast(empty_bits, planes)
     total_size = 0
     for plane in range(len(planes)):
         source = offset_pointer(get_pointer(planes, planes), plane * planes.shape[1])
         frame = offset_pointer(get_pointer(output, np.uint8), total_size)
         header = get_pointer(frame, np.int32)
         end = _HEADER_BYTES + 4 * block_count
-        has_data = empty != empty
+        has_data = False
         for block in range(block_count):
             row_count = min(block_row_count, height - block * block_row_count)
-            stream_size = row_count * width
-            # A row's last vector spills into the next row or byte stream, which is written later.
-            for byte in range(item_size):
-                for row in range(row_count):
-                    base, offsets = locate_row(index_map, source, block * block_row_count + row)
-                    start = byte * stream_size + row * width
-                    for column in range(0, width, LANES):
-                        values = (
-                            load(base, column)
-                            if column < contiguous_end
-                            else gather(base, load(offsets, column))
-                        )
-                        has_data |= values != empty
-                        values = select(values == empty, fill_bits, values)
-                        store(shuffled, start + column, convert(values >> 8 * byte, np.uint8))
-            raw_size = stream_size * item_size
+            first_row = block * block_row_count
+            has_data |= _shuffle_rows(
+                source, index_map, first_row, row_count, width, empty_bits, fill_bits, shuffled
+            )
+            raw_size = row_count * width * item_size
             payload = offset_pointer(frame, end + 4)
             size = _compress_block(shuffled, raw_size, width, payload)
             if size >= raw_size:
@@ -148,7 +186,7 @@ def encode_frames(
         header[1] = height * width * item_size
         header[2] = min(block_row_count, height) * width * item_size
         header[3] = end
-        sizes[plane] = end if reduce_or(has_data) else 0
+        sizes[plane] = end if has_data else 0
         total_size += sizes[plane]
     return total_size
 

@@ -9,6 +9,7 @@ from nearcube.raster.kernels.simd import (
     broadcast,
     count_leading_zeros,
     load,
+    reduce_add,
     reduce_or,
     reinterpret,
     select,
@@ -18,17 +19,26 @@ from nearcube.raster.kernels.simd import (
 from nearcube.raster.pack_blocks import CHECKSUM_MULTIPLIER
 
 CHECKSUM_BYTES = 8
+_LOW_WORD = 0xFFFFFFFF
+_EVEN_WORD_WEIGHTS = np.arange(1, 4 * LANES, 4, np.uint64) * CHECKSUM_MULTIPLIER
 
 
 @subroutine
 def compute_checksum(block: Pointer, byte_count: int, seed: int) -> int:
     """Return the checksum of the block of `byte_count` bytes, without its first `CHECKSUM_BYTES`."""
     words = get_pointer(offset_pointer(block, CHECKSUM_BYTES), np.uint32)
-    weight = np.uint32(CHECKSUM_MULTIPLIER)
-    for index in range((byte_count - CHECKSUM_BYTES) >> 2):
-        seed += int(np.int64(words[index]) * np.int64(weight))
-        weight = np.uint32(weight + 2 * CHECKSUM_MULTIPLIER)
-    return seed
+    word_count = (byte_count - CHECKSUM_BYTES) >> 2
+    vector_end = word_count & -2 * LANES
+    weights = load(get_pointer(_EVEN_WORD_WEIGHTS, np.uint64), 0)
+    totals = broadcast(0, np.uint64)
+    for index in range(0, vector_end >> 1, LANES):
+        pairs = load(get_pointer(words, np.uint64), index)
+        totals += (pairs & _LOW_WORD) * (weights & _LOW_WORD)
+        totals += (pairs >> 32) * ((weights + 2 * CHECKSUM_MULTIPLIER) & _LOW_WORD)
+        weights += 4 * LANES * CHECKSUM_MULTIPLIER
+    for index in range(vector_end, word_count):
+        seed += int(np.int64(words[index]) * ((2 * index + 1) * CHECKSUM_MULTIPLIER & _LOW_WORD))
+    return seed + int(np.int64(reduce_add(totals)))
 
 
 @subroutine

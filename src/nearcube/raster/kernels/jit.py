@@ -7,6 +7,7 @@ from typing import Any, TypeVar, cast
 
 import numba
 import xxhash
+from numba.core.caching import FunctionCache
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
@@ -18,13 +19,31 @@ _SOURCE_DIGEST = xxhash.xxh32_hexdigest(
 )
 
 
+class _VerifiedCache(FunctionCache):  # type: ignore[misc]
+    """Numba's disk cache, in which a damaged entry or a failed write only costs a compilation."""
+
+    def load_overload(self, argument_types: Any, target_context: Any) -> Any:
+        try:
+            result = super().load_overload(argument_types, target_context)
+        except Exception:  # Numba does not sync its files, so a power loss can truncate them.
+            with contextlib.suppress(OSError):
+                self.flush()
+            return None
+        # Processes that save two signatures at once can both choose the same file name.
+        return result if result and tuple(result.signature.args) == tuple(argument_types) else None
+
+    def save_overload(self, argument_types: Any, result: Any) -> None:
+        with contextlib.suppress(OSError):
+            super().save_overload(argument_types, result)
+
+
 def kernel(function: Function) -> Function:
     """Compile `function` at its first call from Python."""
     # Numba notices changes to the function's own file only. The name selects the cache file.
     function.__qualname__ += f"_{_SOURCE_DIGEST}"
     dispatcher = numba.njit(**_OPTIONS)(function)
     with contextlib.suppress(RuntimeError):  # No cache directory is writable.
-        dispatcher.enable_caching()
+        dispatcher._cache = _VerifiedCache(function)
     return cast(Function, dispatcher)
 
 

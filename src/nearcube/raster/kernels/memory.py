@@ -47,6 +47,16 @@ def get_address(_: Any, pointer: Any) -> Any:
 
 
 @intrinsic
+def get_item_size(_: Any, pointer: Any) -> Any:
+    """Return the bytes in an element of `pointer`, as a compile-time constant."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return context.get_constant(types.int64, pointer.dtype.bitwidth // 8)
+
+    return types.int64(pointer), generate
+
+
+@intrinsic
 def get_row(_: Any, address: Any, dtype: Any) -> Any:
     """Return a reference to the value of the structured `dtype` at `address`."""
 

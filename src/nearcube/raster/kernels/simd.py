@@ -7,6 +7,7 @@ give vectors of booleans. Loads and stores need no alignment.
 import operator
 from typing import Any, TypeAlias
 
+import numpy as np
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
@@ -17,6 +18,7 @@ from nearcube.raster.kernels.memory import get_element_type
 
 LANES = 16
 WIDE_LANES = 64
+LANE_INDICES = np.arange(LANES, dtype=np.int16)
 
 Vector: TypeAlias = Any
 
@@ -272,6 +274,12 @@ def floor(_: Any, vector: Any) -> Any:
 def shift_pair_right(_: Any, high: Any, low: Any, bit_count: Any) -> Any:
     """Return the low half of `high:low` shifted right by `bit_count` modulo the lane width."""
     return _type_lanewise(("fshr", "fshr", ""), high, low, bit_count)
+
+
+@intrinsic
+def reduce_add(_: Any, vector: Any) -> Any:
+    """Return the sum of the integer lanes."""
+    return _type_reduction("add", vector)
 
 
 @intrinsic

@@ -66,6 +66,7 @@ SAMPLING = np.dtype(
         ("height", "i8"),
         ("stride", "i8"),
         ("needs_fill", "i8"),  # Pixels outside the decoded blocks are read, and must be nodata.
+        ("is_streamed", "i8"),  # Each class of target rows samples one row of blocks, and nothing else.
         ("first_block_row", "i8"),
         ("first_block_column", "i8"),
         ("block_row_count", "i8"),
@@ -95,6 +96,7 @@ JOB = np.dtype(
         ("owner", "i8"),
         ("is_first", "i8"),  # The plane is uninitialised.
         ("clear_state", "i8"),  # What a mask layer writes for a clear pixel.
+        ("flags", "i8"),  # Of uint8: whether each block of `sampling`, then of `mask_sampling`, is read.
         ("status", "i8"),  # This field and the following ones are results.
         ("has_clear", "i8"),  # The plane has a pixel equal to `clear_state`.
         ("has_nodata", "i8"),

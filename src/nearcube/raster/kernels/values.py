@@ -5,6 +5,7 @@ import numpy as np
 from nearcube.raster.kernels.jit import inline, subroutine
 from nearcube.raster.kernels.memory import Pointer, Row, get_pointer, get_row
 from nearcube.raster.kernels.simd import (
+    LANE_INDICES,
     LANES,
     Vector,
     absolute,
@@ -13,9 +14,11 @@ from nearcube.raster.kernels.simd import (
     load,
     maximum,
     minimum,
+    reduce_and,
     reinterpret,
     select,
     store,
+    take,
 )
 from nearcube.raster.kernels.tables import FLOAT, MASK_RULE, NODATA, REJECTED, SIGNED, UNSIGNED
 
@@ -45,12 +48,17 @@ def _load_samples(planes: Pointer, index: int, plane_size: int, plane_count: int
 
 
 @inline
-def _classify_samples(samples: Vector, has_data: Vector, rule: Row, clear_state: int) -> Vector:
+def _has_data(samples: Vector, nodata: float) -> Vector:
+    return absolute(select(samples == nodata, np.inf, samples)) < np.inf
+
+
+@inline
+def _classify_samples(samples: Vector, nodata: float, rule: Row, clear_state: int) -> Vector:
     bits = convert(minimum(maximum(samples, -(2.0**62)), 2.0**62), np.int64)
     is_listed = samples > np.inf
     for index in range(rule.keep_count):
         is_listed |= samples == get_pointer(rule.keep_values, np.float64)[index]
-    has_data = (has_data | is_listed) & ((bits & rule.nodata_bits) == 0)
+    has_data = (_has_data(samples, nodata) | is_listed) & ((bits & rule.nodata_bits) == 0)
     for index in range(rule.nodata_count):
         has_data &= samples != get_pointer(rule.nodata_values, np.float64)[index]
     is_clear = (bits & rule.reject_bits) == 0
@@ -61,21 +69,14 @@ def _classify_samples(samples: Vector, has_data: Vector, rule: Row, clear_state:
 
 @subroutine
 def convert_block(
-    layer: Row,
-    planes: Pointer,
-    size: int,
-    row_count: int,
-    output: Pointer,
-    stride: int,
-    nodata: float,
-    clear_state: int,
+    layer: Row, planes: Pointer, size: int, row_count: int, output: Pointer, stride: int, nodata: float
 ) -> None:
-    """Write the values or mask states of the first `row_count` rows of a block's uint16 `planes`."""
+    """Write the values of the first `row_count` rows of a block's uint16 `planes`."""
     gain, bias, source_nodata = layer.gain, layer.bias, layer.nodata
-    plane_count, kind, mask_rule = layer.plane_count, layer.sample_kind, layer.mask_rule
+    plane_count, kind = layer.plane_count, layer.sample_kind
     is_shift = nodata == NODATA and gain == 1 and -32767 <= bias <= 0 and bias == int(bias)
     has_word_nodata = 0 <= source_nodata <= 65535 and source_nodata == int(source_nodata)
-    if is_shift and has_word_nodata and plane_count == 1 and kind == UNSIGNED and not mask_rule:
+    if is_shift and has_word_nodata and plane_count == 1 and kind == UNSIGNED:
         # Sentinel-2: the result of the general case, in 16-bit arithmetic.
         for row in range(row_count):
             for column in range(0, size, LANES):
@@ -87,14 +88,27 @@ def convert_block(
     for row in range(row_count):
         for column in range(0, size, LANES):
             samples = _load_samples(planes, row * size + column, size * size, plane_count, kind)
-            has_data = absolute(select(samples == source_nodata, np.inf, samples)) < np.inf
-            if mask_rule:
-                states = _classify_samples(samples, has_data, get_row(mask_rule, MASK_RULE), clear_state)
-                values = convert(states, output)
+            values = convert(minimum(maximum(samples * gain + bias, -limit), limit), output)
+            store(output, row * stride + column, select(_has_data(samples, source_nodata), values, nodata))
+
+
+@subroutine
+def classify_block(
+    layer: Row, planes: Pointer, size: int, row_count: int, output: Pointer, stride: int, clear_state: int
+) -> None:
+    """Write the mask states of the first `row_count` rows of a block's uint16 `planes`."""
+    rule, plane_count, kind = get_row(layer.mask_rule, MASK_RULE), layer.plane_count, layer.sample_kind
+    small_values = convert(load(get_pointer(LANE_INDICES, np.int16), 0), np.float64)
+    table = _classify_samples(small_values, layer.nodata, rule, clear_state)
+    for row in range(row_count):
+        for column in range(0, size, LANES):
+            words = load(planes, row * size + column)
+            if plane_count == 1 and reduce_and(words < LANES):
+                states = take(table, words)
             else:
-                clamped = minimum(maximum(samples * gain + bias, -limit), limit)
-                values = select(has_data, convert(clamped, output), nodata)
-            store(output, row * stride + column, values)
+                samples = _load_samples(planes, row * size + column, size * size, plane_count, kind)
+                states = _classify_samples(samples, layer.nodata, rule, clear_state)
+            store(output, row * stride + column, states)
 
 
 @subroutine

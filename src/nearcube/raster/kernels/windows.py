@@ -26,19 +26,19 @@ from nearcube.raster.kernels.simd import (
     store,
 )
 from nearcube.raster.kernels.tables import BLOCK_MISSING, INDEX_MAP, PART, SAMPLING, SOURCE, SUCCEEDED
-from nearcube.raster.kernels.values import buffer_states, convert_block
+from nearcube.raster.kernels.values import buffer_states, classify_block, convert_block
 from nearcube.raster.pack_blocks import MAX_BLOCK_BYTES
 
-# Scratch space holds the window, a decoded block, the read buffer and the block flags, in this order.
-_GAP_BYTES = 128
+# Scratch space holds a decoded block, the read buffer and the window, in this order.
+_READ_BUFFER_OFFSET = 64 * 64 * 8
 _READ_BUFFER_BYTES = 4 * MAX_BLOCK_BYTES
-_DECODED_BYTES = 64 * 64 * 8
+WINDOW_OFFSET = (_READ_BUFFER_OFFSET + _READ_BUFFER_BYTES + 128) & -64
 _PART_BYTES = PART.itemsize
 
 
-def compute_scratch_size(pixel_count: int, block_count: int) -> int:
+def compute_scratch_size(pixel_count: int) -> int:
     """Return the bytes that `read_window` uses for a window of `pixel_count` pixels."""
-    return (4 * pixel_count + _DECODED_BYTES + _READ_BUFFER_BYTES + block_count + 4 * _GAP_BYTES) & -64
+    return WINDOW_OFFSET + 4 * pixel_count + 256
 
 
 @subroutine
@@ -75,14 +75,17 @@ def _flag_blocks(sampling: Row, owners: Pointer, owner: int, flags: Pointer) -> 
 
 @kernel
 def flag_job_blocks(jobs: Array, owners: Array, flags: Array) -> None:
-    """Write, for one job after another, whether `read_window` reads each block of the job's window."""
+    """Write which blocks the pixels of each job's owner sample to `flags`, and point the jobs there."""
     output = get_pointer(flags, np.uint8)
     for index in range(len(jobs)):
         job = jobs[index]
-        sampling = get_row(job.sampling, SAMPLING)
+        job.flags = get_address(output)
         job_owners = offset_pointer(get_pointer(owners, np.int16), job.owner_offset)
-        _flag_blocks(sampling, job_owners, job.owner, output)
-        output = offset_pointer(output, sampling.block_row_count * sampling.block_column_count)
+        for address in (job.sampling, job.mask_sampling):
+            if address:
+                sampling = get_row(address, SAMPLING)
+                _flag_blocks(sampling, job_owners, job.owner, output)
+                output = offset_pointer(output, sampling.block_row_count * sampling.block_column_count)
 
 
 @subroutine
@@ -117,22 +120,27 @@ def _find_block(layer: Row, block_id: int) -> tuple[int, int]:
 
 @subroutine
 def read_window(
-    layer: Row, sampling: Row, owners: Pointer, owner: int, window: Pointer, nodata: float, clear_state: int
+    layer: Row,
+    sampling: Row,
+    flags: Pointer,
+    block_rows: tuple[int, int],
+    scratch_address: int,
+    window: Pointer,
+    nodata: float,
+    clear_state: int,
 ) -> int:
-    """Fill `window`, the start of the scratch space, where pixels of `owner` sample it; return the status."""
+    """Decode the flagged blocks in the window's range of `block_rows` into `window`; return the status."""
     size, stride, column_count = sampling.block_size, sampling.stride, sampling.block_column_count
     pixel_count = sampling.height * stride
-    decoded = get_pointer(get_address(window) + 4 * pixel_count + _GAP_BYTES, np.int16)
-    buffer = get_pointer(get_address(decoded) + _DECODED_BYTES + _GAP_BYTES, np.uint8)
-    flags = offset_pointer(buffer, _READ_BUFFER_BYTES + _GAP_BYTES)
-    _flag_blocks(sampling, owners, owner, flags)
+    decoded = get_pointer(scratch_address, np.int16)
+    buffer = get_pointer(scratch_address + _READ_BUFFER_OFFSET, np.uint8)
     if sampling.needs_fill:
         for index in range(0, pixel_count, LANES):
             store(window, index, broadcast(nodata, window))
 
     offsets = get_pointer(0, np.int64)
     part_index = position = buffered_end = buffer_offset = 0
-    for index in range(sampling.block_row_count * column_count):
+    for index in range(block_rows[0] * column_count, block_rows[1] * column_count):
         if not flags[index]:
             continue
         block_row = sampling.first_block_row + index // column_count
@@ -172,9 +180,11 @@ def read_window(
         row_count = min(size, sampling.raster_height - block_row * size)
         start = (block_row * size - sampling.top) * stride + block_column * size - sampling.left
         output = offset_pointer(window, start)
-        convert_block(
-            layer, get_pointer(decoded, np.uint16), size, row_count, output, stride, nodata, clear_state
-        )
+        planes = get_pointer(decoded, np.uint16)
+        if layer.mask_rule:
+            classify_block(layer, planes, size, row_count, get_pointer(output, np.int16), stride, clear_state)
+        else:
+            convert_block(layer, planes, size, row_count, output, stride, nodata)
         for column in range(sampling.raster_width - block_column * size, size if sampling.needs_fill else 0):
             for row in range(row_count):
                 output[row * stride + column] = nodata
