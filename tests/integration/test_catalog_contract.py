@@ -144,6 +144,16 @@ async def test_reads_and_watches_span_many_pages(catalog):
     assert [entry.key for entry in changes] == list(values)
 
 
+async def test_scan_returns_keys_on_and_between_the_split_points_of_digests(catalog):
+    prefixes = [f"{prefix}{index:02x}" for prefix in (keys.OBJECTS, keys.PINS) for index in range(256)]
+    names = sorted(["job/1", "object/~", "unit/1", *prefixes, *(prefix + "7" for prefix in prefixes)])
+    for writes in split_writes((name, b"") for name in names):
+        await catalog.commit({}, writes)
+    for prefix in ("", keys.OBJECTS, keys.OBJECTS + "9", keys.PINS + "a0"):
+        scanned = [entry.key async for page in catalog.scan_prefix(prefix) for entry in page]
+        assert scanned == [name for name in names if name.startswith(prefix)]
+
+
 async def test_watch_delivers_past_and_future_changes_of_other_connections(catalog, connect, settings):
     writer = await connect(settings)
     first = await writer.commit({}, {"p/a": b"1"})

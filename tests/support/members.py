@@ -2,28 +2,29 @@
 
 import asyncio
 import contextlib
-import glob
 import itertools
 import os
 import shutil
 import signal
+import ssl
 import tempfile
 import threading
 import time
-from functools import cache, partial
-from pathlib import Path
+from functools import partial
 from unittest import mock
 
-import psutil
+import msgspec
 
 from nearcube.catalog.connect import open_catalog
 from nearcube.cluster.credentials import find_credentials
 from nearcube.cluster.daemon_settings import create_daemon_settings
+from nearcube.cluster.member.settings import MemberAddress
 from nearcube.cluster.member_client import MemberClient
 from nearcube.cluster.ports import allocate_ports
 from nearcube.cluster.processes import Daemon
 from nearcube.cluster.provisioning import provision_cluster
 from nearcube.errors import UnavailableError
+from nearcube.service.tls import create_client_context, create_server_context
 from tests.support.cluster import LocalCluster, wait_until
 
 
@@ -72,21 +73,6 @@ class Workload:
         assert watched == stored[: len(watched)], "the watch differs from the stored history"
 
 
-def _list_process_group(group_id):
-    for pid in psutil.pids():
-        with contextlib.suppress(OSError):
-            if os.getpgid(pid) == group_id:
-                yield pid
-
-
-def _list_open_files(pid):
-    targets = set()
-    for path in glob.glob(f"/proc/{pid}/fd/*"):
-        with contextlib.suppress(OSError):
-            targets.add(os.readlink(path))
-    return targets
-
-
 class MemberCluster(LocalCluster):
     """Members catalog0, catalog1 and so on. Controllers and nodes are not started."""
 
@@ -96,15 +82,15 @@ class MemberCluster(LocalCluster):
         self.isolated_names = set()  # Cut off from the other members, but not from clients.
         self.workload = None
         self._loop = loop
+        self.proxies = []
+        self._settings = {}
+        self._relay_tasks = set()
         self._daemons = {name: Daemon(self.directory / "run", name, "catalog") for name in self.names}
         self.failpoint_directory = self.directory / "failpoints"
         self.failpoint_directory.mkdir(parents=True)
         (self.directory / "logs").mkdir()
         allocate = partial(allocate_ports, self.directory)
-        machines = {
-            name: {"roles": ["catalog"], "port": allocate(), "advertised_port": allocate()}
-            for name in self.names
-        }
+        machines = {name: {"roles": ["catalog"], "port": allocate()} for name in self.names}
         machines["unused"] = {"roles": ["controller", "node"], "port": allocate()}
         defaults = {"host": "127.0.0.1", "data_dir": "data/{name}"}
         configuration = provision_cluster(
@@ -117,60 +103,71 @@ class MemberCluster(LocalCluster):
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result(120)
 
     async def start_proxies(self):
-        machines = self.configuration.select_machines("catalog")
-        return [
-            await asyncio.start_server(
-                partial(self._relay_connection, machine.name, machine.get_port(listener)),
-                *machine.get_address(listener).split(":"),
-            )
-            for machine, listener in itertools.product(machines, ("catalog", "etcd_client", "etcd_peer"))
-        ]
+        """Route all traffic between members through proxies that know its source.
 
-    def _find_source_name(self, writer):
-        """Return the member at the other end of a connection, or None for a client. Linux only."""
-        ports = (writer.get_extra_info(name)[1] for name in ("peername", "sockname"))
-        addresses = " ".join(f"0100007F:{port:04X}" for port in ports)
-        # gRPC uses IPv4-mapped IPv6 sockets.
-        table = "".join(Path("/proc/net", name).read_text() for name in ("tcp", "tcp6"))
-        lines = table.replace("0000000000000000FFFF0000", "").splitlines()
-        sockets = {f"socket:[{line.split()[9]}]" for line in lines if addresses in line}
-        for name, daemon in self._daemons.items():
-            process = daemon.process
-            for pid in _list_process_group(process.pid) if process else ():
-                if sockets & _list_open_files(pid):
-                    return name
-        return None
+        Each supervisor is given its own addresses of the others. etcd's peer URLs are shared, so their
+        proxies terminate TLS and read the source from the client certificate.
+        """
+        configuration = self.configuration
+        machines = configuration.select_machines("catalog")
+        client_contexts, peer_urls = {}, {}
+        for machine in machines:
+            tls = find_credentials(configuration, machine.name).get_tls_settings()
+            client_contexts[machine.name] = create_client_context(tls)
+            client_contexts[machine.name].load_cert_chain(tls.certificate_file)
+            context = create_server_context(tls)
+            context.load_verify_locations(tls.ca_file)
+            context.verify_mode = ssl.CERT_REQUIRED
+            relay = partial(self._relay_peer_connection, client_contexts, machine)
+            peer_urls[machine.name] = f"https://{await self._start_proxy(relay, context)}"
+        for source in machines:
+            members = []
+            for target in machines:
+                api_address, client_address = [
+                    await self._start_proxy(partial(self._relay_connection, source.name, target, listener))
+                    for listener in ("catalog", "etcd_client")
+                ]
+                members.append(
+                    MemberAddress(
+                        target.name, f"https://{api_address}", client_address, peer_urls[target.name]
+                    )
+                )
+            credentials = find_credentials(configuration, source.name)
+            settings = create_daemon_settings(configuration, source, "catalog", credentials)
+            self._settings[source.name] = msgspec.structs.replace(settings, members=tuple(members))
 
-    async def _relay_connection(self, target_name, port, reader, writer):
-        find_source_name = cache(lambda: self._loop.run_in_executor(None, self._find_source_name, writer))
+    async def _start_proxy(self, relay, context=None):
+        self.proxies.append(await asyncio.start_server(relay, "127.0.0.1", 0, ssl=context))
+        return f"127.0.0.1:{self.proxies[-1].sockets[0].getsockname()[1]}"
 
+    async def _relay_peer_connection(self, client_contexts, target, reader, writer):
+        source_name = dict(writer.get_extra_info("peercert")["subject"][0])["commonName"]
+        await self._relay_connection(
+            source_name, target, "etcd_peer", reader, writer, client_contexts[source_name]
+        )
+
+    async def _relay_connection(self, source_name, target, listener, reader, writer, context=None):
         async def relay_bytes(source, sink):
             with contextlib.closing(sink), contextlib.suppress(OSError):
                 while data := await source.read(65536):
-                    while self.isolated_names and self._is_blocked(await find_source_name(), target_name):
-                        await asyncio.sleep(0.05)
+                    while (source_name in self.isolated_names) != (target.name in self.isolated_names):
+                        await asyncio.sleep(0.1)
                     sink.write(data)
                     await sink.drain()
 
         with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
-            target_reader, target_writer = await asyncio.open_connection("127.0.0.1", port)
+            self._relay_tasks.add(asyncio.current_task())  # The event loop references tasks weakly.
+            port = target.get_port(listener)
+            target_reader, target_writer = await asyncio.open_connection("127.0.0.1", port, ssl=context)
             await asyncio.gather(relay_bytes(reader, target_writer), relay_bytes(target_reader, writer))
 
-    def _is_blocked(self, source_name, target_name):
-        return source_name and (source_name in self.isolated_names) != (target_name in self.isolated_names)
-
     def start_members(self, *names):
-        configuration = self.configuration
         for name in names:
-            credentials = find_credentials(configuration, name)
-            settings = create_daemon_settings(
-                configuration, configuration.machines[name], "catalog", credentials
-            )
             with (
                 mock.patch.dict(os.environ, NEARCUBE_FAILPOINTS=str(self.failpoint_directory)),
                 (self.directory / "logs" / f"{name}.log").open("ab") as log_file,
             ):
-                self._daemons[name].start(settings, log_file)
+                self._daemons[name].start(self._settings[name], log_file)
 
     def kill_members(self, *names):
         """Kill the running members among `names` at the same moment."""
@@ -238,12 +235,11 @@ def start_member_cluster(directory, member_count=3, **workload_options):
     loop = asyncio.new_event_loop()
     thread = threading.Thread(target=loop.run_forever)
     cluster = MemberCluster(directory, member_count, loop)
-    servers = []
 
     async def close_connections():
         if cluster.workload:
             await cluster.workload.catalog.close()
-        for server in servers:
+        for server in cluster.proxies:
             server.close()
         tasks = asyncio.all_tasks() - {asyncio.current_task()}
         for task in tasks:
@@ -252,7 +248,7 @@ def start_member_cluster(directory, member_count=3, **workload_options):
 
     thread.start()
     try:
-        servers += cluster.run(cluster.start_proxies())
+        cluster.run(cluster.start_proxies())
         cluster.start_members(*cluster.names)
         cluster.wait_for_state("serving", *cluster.names)
         cluster.start_workload(**workload_options)

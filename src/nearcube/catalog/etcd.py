@@ -3,15 +3,16 @@
 import asyncio
 import logging
 import zlib
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 from functools import partial
 from typing import Any
 
 import grpc
 from aetcd import rpc
 
-from nearcube.catalog.etcd_endpoint import EtcdEndpoint
+from nearcube.catalog.etcd_endpoint import EtcdEndpoint, create_transaction
 from nearcube.catalog.etcd_failover import EndpointSelector
+from nearcube.catalog.etcd_paging import read_pages
 from nearcube.catalog.interface import MAX_TRANSACTION_OPERATIONS, Catalog, CompactedError, Entry
 from nearcube.catalog.limits import check_transaction
 from nearcube.errors import UnavailableError
@@ -23,9 +24,6 @@ PAGE_TIMEOUT = 30.0
 
 _CHECKSUM_BYTES = 4
 _CONCURRENT_READS = 8
-_FIRST_PAGE_ENTRIES = 512
-_MAX_PAGE_ENTRIES = 100_000
-_PAGE_BYTES = 16 << 20
 
 
 class CorruptValueError(UnavailableError):
@@ -43,24 +41,6 @@ def extract_value(pair: Any) -> bytes:
     if _compute_checksum(pair.key, value) != stored[-_CHECKSUM_BYTES:]:
         raise CorruptValueError(f"The value of the catalog key {pair.key!r} fails its checksum")
     return value
-
-
-async def read_pages(
-    read_page: Callable[[Any], Awaitable[Any]], start: bytes, end: bytes
-) -> AsyncIterator[Any]:
-    """Yield lists of `KeyValue`, calling `read_page` with a serializable `RangeRequest` for each.
-
-    Pages are large because etcd walks its index to the end of the range for every page.
-    """
-    limit = _FIRST_PAGE_ENTRIES
-    while True:
-        response = await read_page(rpc.RangeRequest(key=start, range_end=end, limit=limit, serializable=True))
-        if response.kvs:
-            yield response.kvs
-        if not response.more:
-            return
-        start = response.kvs[-1].key + b"\0"
-        limit = min(limit * _PAGE_BYTES // response.ByteSize(), 4 * limit, _MAX_PAGE_ENTRIES)
 
 
 class EtcdCatalog(Catalog):
@@ -98,7 +78,7 @@ class EtcdCatalog(Catalog):
         return entries
 
     async def scan_range(self, start: str, end: str) -> AsyncIterator[list[Entry]]:
-        async for pairs in read_pages(self._read_page, self._encode_key(start), self._encode_key(end)):
+        async for pairs in read_pages(self._read_page, self._prefix, start.encode(), end.encode()):
             yield [self._decode_entry(pair) for pair in pairs]
 
     async def _read_page(self, request: Any) -> Any:
@@ -113,7 +93,7 @@ class EtcdCatalog(Catalog):
 
     async def commit(self, conditions: Mapping[str, int], writes: Mapping[str, bytes | None]) -> int | None:
         check_transaction(conditions, writes)
-        request = rpc.TxnRequest()
+        request = create_transaction()
         for key, revision in conditions.items():
             request.compare.add(key=self._encode_key(key), target=rpc.Compare.MOD, mod_revision=revision)
         for key, value in writes.items():
@@ -123,9 +103,6 @@ class EtcdCatalog(Catalog):
             else:
                 stored_value = value + _compute_checksum(stored_key, value)
                 request.success.add(request_put=rpc.PutRequest(key=stored_key, value=stored_value))
-        if not writes:
-            # etcd evaluates a transaction that has no operation on the member's own, possibly stale, state.
-            request.success.add(request_range=rpc.RangeRequest(key=self._prefix))
         response = await self._selector.call(
             lambda endpoint: endpoint.call(endpoint.kv.Txn, request), is_write=True
         )

@@ -40,6 +40,16 @@ def get_generation(term: int) -> int:
     return term // TERMS_PER_GENERATION
 
 
+def create_transaction(**fields: Any) -> Any:
+    """Return a `TxnRequest` that goes through the Raft log even if it only reads.
+
+    A read that bypasses the log can be stale after a member was paused (etcd issue 20418). The deletion, of a
+    key that never exists, makes etcd treat the transaction as a write.
+    """
+    deletion = rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=b"nearcube-absent"))
+    return rpc.TxnRequest(failure=[deletion], **fields)
+
+
 async def wait_for_first_success(attempts: Iterable[Awaitable[T]]) -> T:
     """Return the first result of the concurrent `attempts` and cancel the rest; raise if all fail."""
     tasks = [asyncio.ensure_future(attempt) for attempt in attempts]
@@ -93,23 +103,25 @@ class EtcdEndpoint:
             raise error_type(f"etcd at {self.address}: {details}") from None
 
     async def read_keys(self, keys: Iterable[bytes], timeout: float = 5.0) -> Any:
-        """Return the `TxnResponse` of a linearizable read of `keys`.
-
-        If a member's ReadIndex message is dropped, as in an election, all its reads block for over 6 s.
-        A slow read is therefore also sent through the Raft log, by a write in the branch that is never taken.
-        That is repeated at growing intervals, because a request forwarded to a dead leader is lost too.
-        """
+        """Return the `TxnResponse` of a linearizable read of `keys`."""
         reads = [rpc.RequestOp(request_range=rpc.RangeRequest(key=key)) for key in keys]
-        write = rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=reads[0].request_range.key))
-        request, delay = rpc.TxnRequest(success=reads), _READ_INDEX_TIMEOUT
-        attempts = []
+        return await self.call(self.kv.Txn, create_transaction(success=reads), timeout)
+
+    async def _read_serving_key(self, timeout: float) -> Any:
+        """Read `SERVING_KEY` with ReadIndex, which costs no fsync, and if that is slow, through the log.
+
+        A ReadIndex message that is dropped, as in an election, blocks the member's later ones for over 6 s.
+        The logged read is repeated at growing intervals, because one forwarded to a dead leader is lost too.
+        """
+        request = rpc.TxnRequest(success=[rpc.RequestOp(request_range=rpc.RangeRequest(key=SERVING_KEY))])
+        attempts = [asyncio.create_task(self.call(self.kv.Txn, request, timeout))]
         try:
             while True:
-                attempts.append(asyncio.create_task(self.call(self.kv.Txn, request, timeout)))
+                delay = _READ_INDEX_TIMEOUT * 1.3 ** (len(attempts) - 1)
                 done, _ = await asyncio.wait(attempts, timeout=delay, return_when=asyncio.FIRST_COMPLETED)
                 if done:
                     return done.pop().result()
-                request, delay = rpc.TxnRequest(success=reads, failure=[write]), 1.3 * delay
+                attempts.append(asyncio.create_task(self.read_keys([SERVING_KEY], timeout)))
         finally:
             for attempt in attempts:
                 discard_task(attempt)

@@ -40,7 +40,11 @@ def choose_winner(statuses: Sequence[MemberStatus], is_forced: bool = False) -> 
         raise ConflictError(f"the disks hold different catalogs ({holders}); move the wrong one away")
     damaged_names = sorted(status.name for status in statuses if status.damaged)
     if damaged_names and (not logs or (len(damaged_names) > 1 and not is_forced)):
-        remedy = "`nearcube catalog recover` accepts the possible loss" if logs else "restore a backup"
-        raise ConflictError(f"the logs of {', '.join(damaged_names)} are damaged; {remedy}")
+        remedy = (
+            "`nearcube catalog recover` accepts the possible loss"
+            if logs
+            else "fix the logged cause or restore a backup"
+        )
+        raise ConflictError(f"the logs of {', '.join(damaged_names)} are unusable; {remedy}")
     candidates = [status for status in statuses if not logs or status.log == max(logs.values())]
     return min(candidates, key=lambda status: status.name)

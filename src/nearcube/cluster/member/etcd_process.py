@@ -5,6 +5,7 @@ import contextlib
 import logging
 import os
 import secrets
+import signal
 import subprocess
 from collections.abc import Mapping
 from pathlib import Path
@@ -13,7 +14,7 @@ import psutil
 
 from nearcube.cluster.etcd_binary import read_etcd_version
 from nearcube.cluster.member.settings import MemberSettings, format_address
-from nearcube.errors import NearcubeError
+from nearcube.errors import NearcubeError, UnavailableError
 
 QUOTA_BYTES = 8 << 30
 
@@ -82,9 +83,12 @@ class EtcdProcess:
         )
 
     def check_running(self) -> None:
-        """Raise `EtcdExitedError` if etcd has exited or has lost its data directory."""
-        if self._process and self._process.poll() is not None:
-            raise EtcdExitedError(f"etcd exited with status {self._process.returncode}")
+        """Raise `UnavailableError` if etcd was killed, and `EtcdExitedError` if it failed by itself."""
+        status = self._process.poll() if self._process else None
+        if status in (-signal.SIGKILL, -signal.SIGTERM):
+            raise UnavailableError(f"etcd was ended by signal {-status}")
+        if status is not None:
+            raise EtcdExitedError(f"etcd exited with status {status}")
         if not self._directory.exists():
             raise EtcdExitedError(f"{self._directory} was deleted")
 

@@ -10,7 +10,8 @@ import time
 
 from aetcd import rpc
 
-from nearcube.catalog.etcd import PAGE_TIMEOUT, CorruptValueError, extract_value, read_pages
+from nearcube.catalog.etcd import PAGE_TIMEOUT, CorruptValueError, extract_value
+from nearcube.catalog.etcd_paging import read_pages
 from nearcube.cluster.member.context import MemberContext
 from nearcube.cluster.member.etcd_process import QUOTA_BYTES
 from nearcube.errors import UnavailableError
@@ -51,7 +52,7 @@ async def verify_values(member: MemberContext) -> None:
     """Raise `CorruptValueError` if a value in this member's database fails its checksum."""
     local, prefix = member.local, member.settings.catalog.etcd_prefix.encode()
     pages = read_pages(
-        lambda request: local.call(local.kv.Range, request, PAGE_TIMEOUT), prefix, prefix + b"\xff"
+        lambda request: local.call(local.kv.Range, request, PAGE_TIMEOUT), prefix, b"", b"\xff"
     )
     async for pairs in pages:
         for pair in pairs:

@@ -17,6 +17,7 @@ from nearcube.cluster.member.voter import supervise_voter
 from nearcube.errors import ConflictError, NearcubeError
 
 _MAX_RECOVERY_FAILURES = 3  # Then the log counts as damaged, and the next most advanced one wins.
+_FAILURE_EXPIRY = 20.0  # The cause may have been temporary, such as a full disk or a port in use.
 _MAX_RETRY_DELAY = 3.0
 
 
@@ -65,7 +66,11 @@ class MemberSupervisor:
                 member.set_state("recovering")
                 await self._recover_cluster(participants)
                 return min(member.majority, len(participants))
-            await asyncio.sleep(min(0.03 + (time.monotonic() - start_time) / 30, 0.5))
+            elapsed = time.monotonic() - start_time
+            if self._recovery_failures and elapsed > _FAILURE_EXPIRY:
+                self._recovery_failures.clear()
+                raise ConflictError("trying the log that etcd failed on again")
+            await asyncio.sleep(min(0.03 + elapsed / 30, 0.5))
 
     def _select_participants(self, peers: list[MemberStatus]) -> list[MemberStatus]:
         """Return the participants of a recovery that this member should lead now, or an empty list."""
