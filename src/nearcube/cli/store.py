@@ -42,3 +42,17 @@ def import_path(
     if skipped := [f"{count:,} {reason}" for reason, count in summary.skipped.items() if count]:
         text += f" Skipped: {', '.join(skipped)}."
     print_result(summary, as_json, text)
+
+
+@app.command("remove")
+def remove_items(
+    item_ids: Annotated[list[str], typer.Argument(help="Ids of imported items.")],
+    source: Annotated[str, typer.Option(help="The source into which they were imported.")],
+    as_json: JsonOption = False,
+) -> None:
+    """Leave imported items out of later jobs. `gc` deletes their files once no retained job uses them."""
+    from nearcube.client.connection import Connection, quote_segment
+
+    result = Connection().call("POST", f"/v1/sources/{quote_segment(source)}/imports/remove", item_ids)
+    absent_text = f" Not imported: {', '.join(result['absent'])}." if result["absent"] else ""
+    print_result(result, as_json, f"Removed {result['removed']:,} items from {source}.{absent_text}")

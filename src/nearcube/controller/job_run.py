@@ -71,6 +71,7 @@ class JobRun:
         self.dirty_groups = set(self.groups)
         self.unplaced_groups: set[GroupRun] = set()
         self.unavailable: dict[int, dict[str, GranuleFailure]] = {}  # By scene index and granule id.
+        self.error_counts: Counter[str] = Counter()  # Transient errors by scene key or cell id.
         self.full_nodes: set[str] = set()
         self.fill_queues: tuple[list[int], list[int]] = ([], [])  # Heaps of archive and imported scenes.
         self._is_queued = np.zeros(len(plan.scenes), bool)

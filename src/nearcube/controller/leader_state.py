@@ -24,6 +24,7 @@ class ExportRun:
     unit: ExportUnit
     object_id: str
     attempt_count: int = 0
+    error_count: int = 0
     failure: CellFailure | None = None
 
 

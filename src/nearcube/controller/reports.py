@@ -1,6 +1,8 @@
 """Applies the reports of finished units to their jobs."""
 
-from nearcube.controller.assignments import ActiveUnit, BuildWork, FetchWork
+from itertools import zip_longest
+
+from nearcube.controller.assignments import ActiveUnit, BuildWork, ExportWork, FetchWork
 from nearcube.controller.job_run import JobRun
 from nearcube.controller.leader_state import ExportRun, LeaderState
 from nearcube.spec.units import CellFailure, UnitReport
@@ -8,6 +10,7 @@ from nearcube.spec.units import CellFailure, UnitReport
 FailureBatch = list[tuple[int, CellFailure]]  # With the group index; the value of a `keys.FAILURES` key.
 
 MAX_ATTEMPTS = 4
+MAX_ERRORS = 30
 _RETRIED_REASONS = ("worker_crashed", "out_of_space")
 _TILES_LOST_MESSAGE = (
     f"The cell's tiles were evicted or damaged {MAX_ATTEMPTS} times before it could be built; "
@@ -20,17 +23,50 @@ def apply_report(state: LeaderState, unit: ActiveUnit, report: UnitReport) -> Fa
     work, job_id = unit.assignment.work, unit.assignment.job_id
     if report.error:
         state.membership.record_outcome([], [unit.node])
-    if isinstance(work, FetchWork):
-        return _apply_fills(state, state.runs[job_id], unit, work, report) if report.fills else []
-    if not report.error:
+    elif not isinstance(work, FetchWork):
         state.membership.record_outcome([unit.node], [])
+    if isinstance(work, ExportWork):
+        _apply_export(state.exports[job_id], report)
+        return []
+    run = state.runs[job_id]
+    failures = (
+        _count_errors(run, unit, work, report) if report.error and not state.membership.down_nodes else []
+    )
     if isinstance(work, BuildWork):
-        return _apply_build(state.runs[job_id], unit, work, report)
-    _apply_export(state.exports[job_id], report)
-    return []
+        return _apply_build(run, unit, work, report) + failures
+    return (_apply_fills(state, run, unit, work, report) if report.fills else []) + failures
+
+
+def _count_errors(
+    run: JobRun, unit: ActiveUnit, work: FetchWork | BuildWork, report: UnitReport
+) -> FailureBatch:
+    """Fail the cells whose build, or one of whose scenes, has had MAX_ERRORS errors that seemed transient."""
+    subjects: dict[str, list[tuple[int, int]]] = {}  # Group indices with cell masks.
+    if isinstance(work, BuildWork):
+        for planned in run.groups[work.group_index].iterate_cells(work.cell_mask):
+            if not unit.unfinished_ids.isdisjoint(planned.artifact_ids):
+                subjects[planned.cell.id] = [(work.group_index, 1 << planned.cell.index)]
+    else:
+        for (scene_index, targets), result in zip_longest(work.fills.items(), report.fills):
+            if result is None or None in result.covered_masks:
+                subjects[run.plan.scenes[scene_index].key] = [
+                    (item.group_index, item.cell_mask) for item in targets
+                ]
+    run.error_counts.update(subjects.keys())
+    message = f"{MAX_ERRORS} attempts failed, the last on node {unit.node}: {report.error}"
+    return [
+        (group_index, CellFailure(planned.cell.index, "worker_crashed", message))
+        for subject, masks in subjects.items()
+        if run.error_counts[subject] >= MAX_ERRORS
+        for group_index, cell_mask in masks
+        for planned in run.groups[group_index].iterate_cells(cell_mask)
+    ]
 
 
 def _apply_export(export: ExportRun, report: UnitReport) -> None:
+    export.error_count += bool(report.error)
+    if report.error and export.error_count >= MAX_ERRORS:
+        export.failure = CellFailure(0, "worker_crashed", report.error)
     for failure in report.failures:
         export.attempt_count += 1
         if failure.reason not in _RETRIED_REASONS or export.attempt_count >= MAX_ATTEMPTS:

@@ -241,3 +241,20 @@ def test_a_user_cannot_administer_or_change_the_jobs_of_others(cluster, client, 
         wait_until(is_refused)
     with pytest.raises(ConflictError, match="only administrator"):
         client.revoke_tokens(client.list_tokens()[0]["user"])
+
+
+def test_a_removed_import_leaves_later_jobs_but_not_pinned_ones(
+    cluster, client, archive, build_request, tmp_path
+):
+    archive.download_items(tmp_path)
+    cluster.run_cli("source", "add", "local", "--profile", archive.profile)
+    cluster.run_cli("store", "import", "--source", "local", tmp_path)
+    build_request["source"] = "local"
+    job = client.prefetch(build_request)
+    assert job.wait().state == "done"
+    item_ids = [item["id"] for item in archive.get_items()]
+    result = cluster.run_json("store", "remove", "--source", "local", "unknown", *item_ids)
+    assert result == {"removed": len(item_ids), "absent": ["unknown"]}
+    assert client.collect_garbage(evict_tiles=True)["deleted_objects"] > 0
+    assert list(client.submit(build_request).wait().failures) == ["no_imagery"]
+    assert client.submit(job.get_request(pinned=True)).wait().state == "done"

@@ -1,7 +1,5 @@
 """Handlers for sources and imports."""
 
-import datetime
-
 from aiohttp import web
 
 from nearcube.catalog import keys
@@ -55,15 +53,6 @@ async def _delete_source(request: web.Request, leader: Leader) -> web.Response:
     return create_json_response(source)
 
 
-def _get_import_key(source: Source, record: ImportRecord) -> str:
-    try:
-        return f"{keys.IMPORTS}{source.name}/{datetime.date.fromisoformat(record.date)}/{record.item_id}"
-    except ValueError as error:
-        raise InvalidRequestError(
-            f"Import {record.item_id!r} has the invalid date {record.date!r}"
-        ) from error
-
-
 async def _register_imports(request: web.Request, leader: Leader) -> web.Response:
     require_admin(request)
     state, source = leader.state, _get_source(request, leader)
@@ -71,7 +60,7 @@ async def _register_imports(request: web.Request, leader: Leader) -> web.Respons
     object_ids = {object_id for record in records for object_id in record.object_ids}
     pending: dict[str, ImportRecord] = {}
     for record in records:
-        key = _get_import_key(source, record)
+        key = f"{keys.IMPORTS}{source.name}/{record.item_id}"
         pending[key] = merge_import_records(pending[key], record) if key in pending else record
     async with state.roots.hold_objects(object_ids):
         if absent_ids := object_ids - state.view.objects.get_objects(object_ids).keys():
@@ -93,9 +82,20 @@ async def _register_imports(request: web.Request, leader: Leader) -> web.Respons
     return create_json_response({"imported": len(records)})
 
 
+async def _delete_imports(request: web.Request, leader: Leader) -> web.Response:
+    require_admin(request)
+    prefix = f"{keys.IMPORTS}{request.match_info['name']}/"
+    import_keys = {prefix + item_id for item_id in await read_json(request, list[str])}
+    entries = await leader.state.view.catalog.get_entries(list(import_keys))
+    await leader.state.leadership.commit_batches(dict.fromkeys(entries))
+    absent_ids = sorted(key.removeprefix(prefix) for key in import_keys - entries.keys())
+    return create_json_response({"removed": len(entries), "absent": absent_ids})
+
+
 ROUTES: list[Route] = [
     ("GET", "/v1/sources", _list_sources),
     ("PUT", "/v1/sources/{name}", _put_source),
     ("DELETE", "/v1/sources/{name}", _delete_source),
     ("POST", "/v1/sources/{name}/imports", _register_imports),
+    ("POST", "/v1/sources/{name}/imports/remove", _delete_imports),
 ]
