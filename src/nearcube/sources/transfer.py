@@ -192,7 +192,7 @@ class ArchiveClient:
         transfer.failure_count += 1
         transfer.first_failure_at = transfer.first_failure_at or now
         is_file_fault = fault.kind in ("invalid", "rejected")
-        if is_file_fault or (fault.kind == "outage" and self._success_count > transfer.seen_success_count):
+        if is_file_fault or (fault.kind != "throttled" and self._success_count > transfer.seen_success_count):
             transfer.own_failure_count += 1
         transfer.seen_success_count = self._success_count
         if fault.kind in ("denied", "rejected"):

@@ -7,6 +7,7 @@ import socket
 import struct
 import subprocess
 import sys
+import time
 from typing import TypeVar
 
 from nearcube.spec.encoding import Record, decode, encode
@@ -16,6 +17,7 @@ from nearcube.spec.units import FetchUnit, UnitReport
 T = TypeVar("T")
 
 _FRAME_SIZE = struct.Struct("<I")
+_IDLE_TIMEOUT = 300.0
 # Not `-m`: multiprocessing would import the main module again in every ingest process.
 _COMMAND = (sys.executable, "-P", "-c", "from nearcube.tiles.fetcher import main; main()")
 _ENVIRONMENT = {
@@ -63,6 +65,7 @@ class FetcherProcess:
         self._call_ids = itertools.count()
         self._reports: dict[int, asyncio.Future[UnitReport]] = {}
         self._start_lock = asyncio.Lock()
+        self._last_use_time = 0.0
         self._writer: asyncio.StreamWriter | None = None
         self._receiver: asyncio.Task[None] | None = None
 
@@ -77,8 +80,15 @@ class FetcherProcess:
             return await report
         finally:
             del self._reports[call_id]
+            self._last_use_time = time.monotonic()
             if report.cancelled() and not writer.is_closing():
                 write_frame(writer, Command(call_id, None))
+
+    async def stop_if_idle(self) -> None:
+        """Free the memory of the child processes if no unit has run for `_IDLE_TIMEOUT`."""
+        async with self._start_lock:
+            if not self._reports and time.monotonic() - self._last_use_time > _IDLE_TIMEOUT:
+                await self.close()
 
     async def close(self) -> None:
         """End the child process."""

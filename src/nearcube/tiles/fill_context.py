@@ -21,6 +21,8 @@ from nearcube.tiles.store import TilePaths
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
 
+_INGEST_PROCESS_BYTES = 512 << 20  # Peak memory for a whole Sentinel-2 tile.
+
 
 class FairSemaphore:
     """A semaphore whose waiters are served in the order of a `FairQueue`."""
@@ -75,8 +77,9 @@ class FillContext:
         self.pins = PinTable(catalog, self.peers)
         # For scenes that do not wait for an archive, so that an outage never holds them up.
         self.local_scenes = FairSemaphore(3 * settings.worker_count + 4)
-        self._processes = ProcessPool("nearcube.tiles.ingest_preload", settings.worker_count)
-        self._process_slots = FairSemaphore(settings.worker_count)
+        process_count = max(1, min(settings.worker_count, settings.memory_bytes // _INGEST_PROCESS_BYTES))
+        self._processes = ProcessPool("nearcube.tiles.ingest_preload", process_count)
+        self._process_slots = FairSemaphore(process_count)
 
     async def run_task(
         self, ticket: Ticket, rank: int, task: Callable[[*Arguments], T], *arguments: *Arguments

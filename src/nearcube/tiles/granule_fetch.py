@@ -112,6 +112,8 @@ class GranuleFetch:
         try:
             await (self._fetch_header() if ranges is None else self._fetch_ranges(ranges))
         except GranuleError as error:
+            if self.pin and not self.pin.checksum:
+                raise  # Unverified bytes of the old file may already be decoded.
             if (
                 error.reason != "source_changed"
                 or not (self._checksum and self._file.etag)

@@ -16,7 +16,7 @@ DELIVERY_PATH = "/internal/tiles/deliveries"
 DELIVERY_SIZE = struct.Struct("<I")
 
 PackName = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{24}\Z")]  # Random, so never reused.
-DeliveryStatus = Literal["stored", "stale", "full"]  # "stale": one of the `base_packs` is gone.
+DeliveryStatus = Literal["stored", "stale", "full"]  # "stale": a pack that it names is gone.
 
 
 class InventoryQuery(Record, frozen=True):

@@ -71,6 +71,7 @@ class TileService:
             with self._disk.reserve(0) as reservation:
                 while True:
                     await asyncio.sleep(_STAGING_INTERVAL)
+                    await self._fetcher.stop_if_idle()
                     with suppress(OutOfSpaceError, FileNotFoundError):
                         await _THREADS.run(lambda: reservation.resize(self._measure_staging()))
         finally:

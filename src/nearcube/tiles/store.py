@@ -88,23 +88,27 @@ class TileStore:
         """Move the staged packs of `deliveries` into the store."""
         statuses: list[DeliveryStatus] = []
         entries: dict[EntryKey, Entry] = {}
+        moved_names: list[str] = []
         added_bytes = 0
         with self._lock_index() as index:
             for delivery in deliveries:
                 key = delivery.group_key, delivery.scene_key
                 entry = entries.get(key) or index.get_entry(key)
-                if not delivery.base_packs <= entry.packs.keys():
+                if not (delivery.base_packs <= entry.packs.keys() and self._move_packs(delivery.packs)):
                     statuses.append("stale")
                     continue
-                for name in delivery.packs:
-                    self._move_pack(name)
+                moved_names += delivery.packs
                 receipt = entry.receipts.get(delivery.rule_hash, Receipt()).merge(delivery.receipt)
                 entries[key] = Entry(
                     entry.packs | delivery.packs, entry.receipts | {delivery.rule_hash: receipt}
                 )
                 added_bytes += entries[key].size - entry.size
                 statuses.append("stored")
-            index.put_entries(entries)
+            try:
+                index.put_entries(entries)
+            except sqlite3.DatabaseError:
+                delete_files(map(self.paths.get_pack_path, moved_names))
+                raise
             self.size_bytes += added_bytes
         return statuses
 
@@ -203,6 +207,16 @@ class TileStore:
             )
         except FileNotFoundError:
             return False
+
+    def _move_packs(self, names: Collection[str]) -> bool:
+        """Move all staged packs `names`, or none: their fill deletes them when it is cancelled."""
+        try:
+            for name in names:
+                self._move_pack(name)
+        except OSError:
+            delete_files(map(self.paths.get_pack_path, names))
+            return False
+        return True
 
     def _move_pack(self, name: str) -> None:
         staged_path, path = self.paths.get_staged_path(name), self.paths.get_pack_path(name)

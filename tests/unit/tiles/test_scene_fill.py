@@ -9,6 +9,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -355,6 +356,20 @@ async def test_copies_continue_during_an_outage(harness):
     assert not blocked.done()
     blocked.cancel()
     await asyncio.wait([blocked])
+
+
+async def test_fetcher_process_is_replaced_after_a_crash(harness):
+    await harness.catalog.commit({}, {keys.SOURCES + "archive": encode(harness.source)})
+    fill = SceneFill(pack_scene(harness.scene), (FillTarget(create_group("group", FIRST), "b"),), ())
+    unit = FetchUnit("job", "user", "archive", 2, RULE, (fill,))
+    earlier_children = set(psutil.Process().children())
+    harness.server.intercept = lambda exchange: (
+        (set(psutil.Process().children()) - earlier_children).pop().kill()
+    )
+    assert "ended" in (await harness.nodes["b"].service.run_fetch_unit(unit)).error
+    harness.server.intercept = lambda exchange: None
+    assert (await harness.nodes["b"].service.run_fetch_unit(unit)).error is None
+    await harness.check_cell(FIRST, "b")
 
 
 async def test_stolen_unit_copies_only_its_cells(harness):
