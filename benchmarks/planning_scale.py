@@ -5,6 +5,7 @@ loaded with that many object records and with the pins of 4.5 granules for each;
 """
 
 import asyncio
+import contextlib
 import datetime
 import json
 import random
@@ -20,6 +21,7 @@ from benchmarks.workloads import MONTHLY, START, create_request
 from nearcube.catalog import keys
 from nearcube.catalog.connect import open_catalog
 from nearcube.catalog.limits import split_writes
+from nearcube.errors import UnavailableError
 from nearcube.simulator.archive import start_archive
 from nearcube.simulator.settings import Imagery
 from nearcube.spec.encoding import encode
@@ -51,7 +53,12 @@ async def load_catalog(settings, records):
 
     async def commit_batches():
         for batch in batches:
-            await catalog.commit({}, batch)
+            for _ in range(100):
+                with contextlib.suppress(UnavailableError):
+                    await catalog.commit({}, batch)
+                    break
+            else:
+                raise TimeoutError("The catalog refused a batch 100 times")
 
     await asyncio.gather(*(commit_batches() for _ in range(2)))
     await catalog.close()
