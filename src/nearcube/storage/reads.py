@@ -8,14 +8,13 @@ from aiohttp import web
 from nearcube.errors import InvalidRequestError, NotFoundError
 from nearcube.service.peers import MESSAGE_CONTENT_TYPE
 from nearcube.service.server import read_json
-from nearcube.storage import metrics, protocol
+from nearcube.storage import protocol
 from nearcube.storage.integrity import IntegrityChecker
 from nearcube.storage.marker import CorruptObjectError
 from nearcube.storage.object_file import FOOTER_BYTES
+from nearcube.storage.sending import send_parts
 from nearcube.storage.store import Copy, ObjectStore, is_copy_damaged
 from nearcube.storage.threads import READ_THREADS
-
-_BLOCK_BYTES = 1 << 20
 
 
 class ObjectReads:
@@ -47,7 +46,7 @@ class ObjectReads:
                 response.set_status(206)
                 response.headers["Content-Range"] = f"bytes {start}-{end - 1}/{size}"
             response.content_length = end - start
-            return await _send_parts(request, response, reader.iterate_file(name, start, end))
+            return await send_parts(request, response, reader.iterate_file(name, start, end))
 
     async def stream_objects(self, request: web.Request) -> web.StreamResponse:
         """Reply with the objects in the body, in the layout that `protocol.MARKER_SIZE` describes."""
@@ -62,7 +61,7 @@ class ObjectReads:
                 self._checker.report_suspect(Copy(item.id, item.attempt))
         response = web.StreamResponse()
         response.content_length = len(items) * protocol.MARKER_SIZE.size + sum(sizes)
-        return await _send_parts(request, response, _stop_at_damage(self._iterate_objects(items, sizes)))
+        return await send_parts(request, response, _stop_at_damage(self._iterate_objects(items, sizes)))
 
     def _measure_item(self, item: protocol.StreamItem) -> int:
         return max((self._store.get_size(Copy(item.id, item.attempt)) or 0) - FOOTER_BYTES - item.offset, 0)
@@ -104,29 +103,3 @@ def _stop_at_damage(parts: Iterator[bytes]) -> Iterator[bytes]:
     """End exactly at the damage, so that the client attributes the short body to the right object."""
     with suppress(NotFoundError):
         yield from parts
-
-
-def _read_block(parts: Iterator[bytes]) -> bytes:
-    block, size = [], 0
-    for part in parts:
-        block.append(part)
-        size += len(part)
-        if size >= _BLOCK_BYTES:
-            break
-    return b"".join(block)
-
-
-async def _send_parts(
-    request: web.Request, response: web.StreamResponse, parts: Iterator[bytes]
-) -> web.StreamResponse:
-    block = await READ_THREADS.run(_read_block, parts)  # Before the headers, so that an error has a status.
-    await response.prepare(request)
-    sent_bytes = 0
-    while block:
-        await response.write(block)
-        sent_bytes += len(block)
-        block = await READ_THREADS.run(_read_block, parts) if len(block) >= _BLOCK_BYTES else b""
-    metrics.SENT_BYTES.inc(sent_bytes)
-    if sent_bytes != response.content_length:
-        response.force_close()
-    return response

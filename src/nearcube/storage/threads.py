@@ -32,5 +32,5 @@ class ThreadPool:
 # A download waits for another node's read. In one shared pool, two nodes' downloads could occupy every thread
 # and wait for each other; and reads would queue behind fsyncs.
 DISK_THREADS = ThreadPool("object-disk", 16)
-READ_THREADS = ThreadPool("object-read", 8)
+READ_THREADS = ThreadPool("object-read", 32)
 DOWNLOAD_THREADS = ThreadPool("object-download", 32)

@@ -1,6 +1,7 @@
 import asyncio
 import os
 import random
+import time
 
 import pytest
 
@@ -51,6 +52,19 @@ async def test_ranges_equal_slices(two_nodes, http):
         assert await asyncio.to_thread(remote.read_file, location, "data", start, end) == DATA[start:end]
     with pytest.raises(NotFoundError, match="no file 'other'"):
         await asyncio.to_thread(remote.read_file, location, "other")
+
+
+async def test_a_slow_reader_gets_every_byte_in_order(two_nodes, http):
+    def read_slowly(location):
+        parts = []
+        for streamed in RemoteObjects(http).stream_objects([location]):
+            for part in streamed.parts:
+                parts.append(part.data)
+                time.sleep(0.02)
+        return b"".join(parts)
+
+    assert await asyncio.to_thread(read_slowly, await two_nodes[0].save_object(DATA * 3)) == DATA * 3
+    assert http.request_count == 1
 
 
 async def test_a_bulk_read_takes_one_request_and_survives_a_dead_node(two_nodes, http):
