@@ -74,11 +74,21 @@ def test_stale_disk_and_lagging_member_wait_for_the_only_complete_log(cluster, d
     cluster.check_recovery()
 
 
+def append_torn_record(path):
+    """Append a 2000-byte record to a log segment, of which only the first bytes reach the disk."""
+    size = len(path.read_bytes().rstrip(b"\0"))
+    with path.open("r+b") as file:
+        file.seek(size + -size % 8)
+        file.write((2000).to_bytes(8, "little") + b"torn" * 100)
+
+
 def test_last_write_before_a_power_cut_survives(tmp_path):
     """No later write flushes the commit index, so every log holds the write as uncommitted."""
     with start_member_cluster(tmp_path, writer_count=0) as cluster:
         cluster.run(retry_until_available(cluster.workload.write_key))
         cluster.kill_members(*cluster.names)
+        for name in cluster.names:
+            append_torn_record(max(cluster.get_data_directory(name).rglob("*.wal"), key=os.path.getmtime))
         cluster.start_members(*cluster.names)
         cluster.wait_for_state("serving", *cluster.names)
         cluster.run(cluster.workload.check_history())

@@ -24,10 +24,12 @@ from nearcube.catalog.mirror import follow_prefix
 from nearcube.catalog.sqlite import SqliteCatalog
 from nearcube.catalog.tokens import TokenTable, generate_token, get_token_key
 from nearcube.cluster.backup import back_up_catalog, restore_catalog
+from nearcube.cluster.bootstrap import bootstrap_catalog
 from nearcube.cluster.credentials import find_credentials
-from nearcube.cluster.daemon_settings import create_daemon_settings
+from nearcube.cluster.daemon_settings import create_catalog_settings, create_daemon_settings
 from nearcube.cluster.member.context import MemberContext
 from nearcube.cluster.member.maintenance import reclaim_space
+from nearcube.cluster.provisioning import provision_cluster
 from nearcube.errors import (
     AuthenticationError,
     ConflictError,
@@ -300,3 +302,23 @@ async def test_etcd_maintenance_reclaims_compacted_space(catalog, settings, etcd
             await reclaim_space(member, min_reclaimable_bytes=1 << 20)
     await member.close()
     assert await read_values(catalog) == {"large": b"small"}
+
+
+async def test_existing_etcd_is_used_through_its_own_certificates(etcd_cluster, connect, tmp_path):
+    existing = etcd_cluster.catalog_settings
+    options = {
+        "endpoints": [f"https://{existing.etcd_endpoints[0]}/"],
+        "prefix": "other/",
+        **msgspec.structs.asdict(existing.etcd_tls),
+    }
+    configuration = provision_cluster(
+        {"version": 1, "catalog": options, "machines": {"a": {"roles": ["controller", "node"]}}}, tmp_path
+    )
+    credentials = find_credentials(configuration)
+    catalog = await connect(create_catalog_settings(configuration, credentials))
+    await bootstrap_catalog(configuration, credentials)
+    (token_key,) = await read_values(catalog, keys.TOKENS)
+
+    await catalog.commit({}, {token_key: None})
+    await bootstrap_catalog(configuration, credentials)
+    assert await read_values(catalog, keys.TOKENS) == {}, "a restart brought back a revoked token"
