@@ -10,6 +10,7 @@ from pathlib import Path
 from tests.faults.history.index import HistoryIndex
 from tests.faults.history.isolation import UNSHARE_COMMAND, can_isolate
 from tests.faults.history.machines import LAYOUTS
+from tests.faults.history.planted_bugs import PLANTED_BUGS
 from tests.faults.history.report import create_report, format_summary, format_violations
 from tests.faults.history.run import record_history
 
@@ -24,6 +25,7 @@ def create_parser():
     run.add_argument("--episodes", type=int, default=6, help="number of groups of concurrent faults")
     run.add_argument("--faults", nargs="+", metavar="NAME[:MODE[:FAILPOINT]]", help="inject these in turn")
     run.add_argument("--layout", choices=LAYOUTS, help="default: chosen by the seed")
+    run.add_argument("--plant", choices=PLANTED_BUGS, help="run a copy of the source with this bug")
     run.add_argument("--isolated", type=int, nargs=1, help=argparse.SUPPRESS)  # The child process's seed.
     existing = run.add_argument_group("a cluster that already runs, whose faults you inject")
     existing.add_argument("--config", type=Path, help="its client.toml, with an administrator's token")

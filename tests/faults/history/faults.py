@@ -17,6 +17,7 @@ from tests.faults.history.api import RECOVERY_TIMEOUT
 from tests.faults.history.history import get_time, poll_until
 from tests.faults.history.isolation import change_drop_rules, run_command
 from tests.faults.history.machines import PORT_OFFSETS, list_process_tree, send_signal, wait_for_status
+from tests.faults.history.schedule import RECOVERY_FAILPOINTS
 
 FAILPOINT_TIMEOUT = 20
 FLIPPED_BIT_COUNT = 24
@@ -247,20 +248,26 @@ class FaultInjector:
 
         return self._restart_machines([machine], replace_machine)
 
-    def _trigger_failpoint(self, name, action):
-        """Arm a failpoint, and return the machine and the node daemon that reach it, or two Nones."""
+    def _trigger_failpoint(self, fault, machine):
+        """Arm a failpoint, and return the machine and the daemon that reach it, or two Nones."""
+        name, action = fault.failpoint, "stop" if fault.mode == "stop" else "kill"
         log_path = self._cluster.failpoint_directory / "triggered.log"
         log_path.write_text("")
         daemons = {}
 
         def find_trigger():
-            for machine in self._cluster.list_machines("node"):
-                if daemon := machine.find_daemon("node"):
+            for machine in self._cluster.list_machines(fault.role):
+                if daemon := machine.find_daemon(fault.role):
                     daemons[daemon.pid] = machine, daemon
             return log_path.read_text().split()
 
         find_trigger()
         (armed_path := self._cluster.failpoint_directory / f"{name}.{action}").touch()
+        if fault.role == "catalog":
+            for member in (
+                self._cluster.list_machines("catalog") if name in RECOVERY_FAILPOINTS else [machine]
+            ):
+                member.kill_processes("catalog")
         if name.startswith(("fetch", "drop", "sweep")) and not poll_until(find_trigger, 2):
             threading.Thread(target=self._workload.collect_garbage, args=[True], daemon=True).start()
         poll_until(find_trigger, FAILPOINT_TIMEOUT)
@@ -269,7 +276,7 @@ class FaultInjector:
         return daemons[int(trigger[1])] if trigger else (None, None)
 
     def inject_failpoint(self, fault, machine, event):
-        machine, daemon = self._trigger_failpoint(fault.failpoint, "stop" if fault.mode == "stop" else "kill")
+        machine, daemon = self._trigger_failpoint(fault, machine)
         if not machine:
             return False
         event["machine"] = machine.name

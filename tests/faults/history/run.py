@@ -16,6 +16,7 @@ from tests.faults.history.history import History, poll_until, serve_invocation_l
 from tests.faults.history.imagery import ARCHIVE_FAULTS, CheckedArchive
 from tests.faults.history.isolation import ROUTER_HOST, start_router
 from tests.faults.history.machines import LAYOUTS, Cluster
+from tests.faults.history.planted_bugs import plant_bug
 from tests.faults.history.requests import RequestFactory
 from tests.faults.history.schedule import ISOLATED_FAULTS, create_episodes, create_imagery
 from tests.faults.history.workload import Workload
@@ -65,7 +66,11 @@ def start_cluster(stack, options, seed, directory):
     generator = random.Random(f"cluster {seed}")
     layout, node_loss_timeout = generator.choice(list(LAYOUTS)), generator.choice([10, 30])
     cluster = Cluster(directory / "cluster", options.layout or layout, node_loss_timeout, options.isolated)
+    if options.plant:
+        plant_bug(options.plant, cluster.directory / "source")
     for machine in cluster.machines:
+        if options.plant:
+            machine.environment["PYTHONPATH"] += f":{cluster.directory / 'source'}"
         machine.start_daemons()
         stack.callback(machine.kill_processes)
     return cluster, episodes

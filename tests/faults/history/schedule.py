@@ -7,12 +7,15 @@ from dataclasses import dataclass
 from nearcube.simulator.settings import Imagery
 from tests.faults.history.imagery import ASSETS
 
-FAILPOINTS = [
+NODE_FAILPOINTS = [
     *(f"commit.{step}" for step in ("data_written", "staged", "installed", "replicated", "recorded")),
     *("copy.staged", "copy.installed", "unit.finished", "drop.deleted", "sweep.fenced"),
     *(f"fetch.{step}_received" for step in ("header", "ranges", "file", "first_stage", "packs")),
     *(f"fetch.{step}" for step in ("packs_staged", "pinned", "delivered", "packs_installed")),
 ]
+RECOVERY_FAILPOINTS = ["member.after_promise", "member.after_commit_log", "member.before_serving"]
+JOIN_FAILPOINTS = ["member.after_remove", "member.after_add", "member.before_promote", "member.after_promote"]
+FAILPOINTS = {"failpoint": NODE_FAILPOINTS, "member_failpoint": RECOVERY_FAILPOINTS + JOIN_FAILPOINTS}
 ROLES = ("node", "controller", "catalog")
 # Name: weight, roles, modes.
 FAULTS = {
@@ -28,6 +31,7 @@ FAULTS = {
     "cluster_restart": (1, ("machine",), ("kill", "terminate")),
     "lose_machine": (1, ROLES, ("hold",)),
     "failpoint": (12, ("node",), ("kill", "stop", "empty_disk", "power_loss", "replace_granule")),
+    "member_failpoint": (2, ("catalog",), ("kill", "stop", "power_loss")),
 }
 # These destroy no data, so they may coincide with a fault that does.
 SECONDARY_FAULTS = ("kill", "pause", "partition", "clock_skew")
@@ -55,7 +59,7 @@ def draw_fault(generator, patterns, unsupported_names):
         name=name,
         role=generator.choice(roles),
         mode=generator.choice(details[:1] or [mode for mode in modes if mode not in unsupported_names]),
-        failpoint=generator.choice(details[1:] or FAILPOINTS) if name == "failpoint" else None,
+        failpoint=generator.choice(details[1:] or FAILPOINTS.get(name, [None])),
         targets_leader=generator.random() < 0.6,
         delay=generator.uniform(0, 3),
         # Around the leader's and the nodes' timeouts, and past the shorter node_loss_timeout.
