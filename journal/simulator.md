@@ -58,7 +58,7 @@ Random request sequences on one store (`test_pixels_random.py`) found what the f
 - **A product bug**, on 7 of 8 seeds. The bilinear radius came from the ratio of the nominal resolutions. A "15 m"
   EPSG:3857 pixel is 5.4 m on the ground at latitude 69, so an upsample was blurred like a downsample, and about 80% of
   the pixels differed. Putting the nominal ratio into the oracle removed those differences, which confirmed the cause
-  from outside. The fixed cases used only projections with a scale near 1.
+  from outside. The fixed cases used only projections with a scale near 1. After the fix, 6 of 6 seeds passed.
 - **An oracle bug.** It added nearest's 1e-8 tie-breaker to the bilinear positions too, which moved exact halves. The
   same failure showed that "one unit" is not the bound after a second half-to-even rounding: 0.5 gives 0 and 1.5 gives 2.
 

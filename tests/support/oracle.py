@@ -61,7 +61,8 @@ class SourceWindow:
     """The pixels of a file under a cell and at least `margin` metres around it; zero outside the file."""
 
     def __init__(self, item, asset, geobox, margin):
-        x, y = project_pixel_centres(geobox, item["properties"]["proj:epsg"])
+        self.geobox, self.epsg = geobox, item["properties"]["proj:epsg"]
+        x, y = project_pixel_centres(geobox, self.epsg)
         with rasterio.open(item["assets"][asset]["href"]) as dataset:
             top, left = dataset.index(x.min() - margin, y.max() + margin)
             bottom, right = dataset.index(x.max() + margin, y.min() - margin)
@@ -74,6 +75,7 @@ class SourceWindow:
                 self.pixels[target] = dataset.read(1, window=(tuple(rows), tuple(columns)))
             self.left, self.top = dataset.xy(top, left, offset="ul")
             self.resolution = dataset.res[0]
+            self.file_centre = np.reshape(dataset.bounds, (2, 2)).mean(axis=0)
         self.rows, self.columns = self.locate_points(x, y)
 
     def locate_points(self, x, y):
@@ -88,9 +90,18 @@ class SourceWindow:
         rows, columns = self.locate_points(*points) if points else (self.rows, self.columns)
         return pixels[(rows + 1e-8).astype(int), (columns + 1e-8).astype(int)]
 
+    def measure_output_pixel(self):
+        """Return an output pixel's size in source rows and in source columns, at the file's centre."""
+        x, y = get_transformer(self.epsg, self.geobox.epsg).transform(*self.file_centre)
+        step = self.geobox.resolution
+        points = get_transformer(self.geobox.epsg, self.epsg).transform([x, x + step, x], [y, y, y - step])
+        return [np.hypot(*(axis[1:] - axis[0])).round(6) for axis in self.locate_points(*np.array(points))]
+
     def sample_bilinear(self, pixels, is_usable):
         total = weight_total = 0
-        row_neighbours, column_neighbours = map(list_neighbours, np.broadcast_arrays(self.rows, self.columns))
+        row_neighbours, column_neighbours = map(
+            list_neighbours, (self.rows, self.columns), self.measure_output_pixel()
+        )
         for rows, row_weights in row_neighbours:
             for columns, column_weights in column_neighbours:
                 weights = row_weights * column_weights * is_usable[rows, columns]
@@ -100,10 +111,8 @@ class SourceWindow:
         return np.where(np.isnan(nearest) | (weight_total <= 1e-4), nearest, total / weight_total)
 
 
-def list_neighbours(positions):
+def list_neighbours(positions, ratio):
     """Return the (indices, weights) of the source pixels around `positions` on one axis."""
-    row, column = np.array(positions.shape) // 2
-    ratio = np.hypot(*(positions[[row + 1, row], [column, column + 1]] - positions[row, column]))
     radius = ratio if ratio > 1.05 else 1
     first = np.floor(positions + 0.5 - radius).astype(int)
     indices = [first + step for step in range(math.ceil(2 * radius))]
