@@ -215,6 +215,8 @@ def test_a_full_disk_fails_cells_as_out_of_space_until_space_is_freed(tmp_path, 
         job = client.submit(create_request(extent=1500, grid=grid, resampling="bilinear"))
         status = job.wait(timeout=300, progress=False)
         assert status.cells.done and set(status.failures) == {"out_of_space"}
+        tiny_cells_job = client.submit(create_request(extent=2500))
+        assert set(tiny_cells_job.wait(timeout=300, progress=False).failures) == {"out_of_space"}
         assert sum(path.stat().st_size for path in list_files(cluster, "objects/*/*")) <= 2 * 8e6
         job.delete()
         client.collect_garbage()

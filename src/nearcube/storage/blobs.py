@@ -94,7 +94,7 @@ class BlobUploads:
         store = self._context.store
         hasher = blake3.blake3()
         with (
-            store.disk.reserve(0) as reservation,
+            store.disk.reserve(0, header.kind == "metadata") as reservation,
             store.create_staging_paths(1) as [path],
             ObjectWriter(path) as writer,
         ):

@@ -13,6 +13,10 @@ from nearcube.errors import OutOfSpaceError
 # Left free for the catalog and the logs, which may share the file system: the smaller of the two values.
 _HEADROOM_BYTES = 512 << 20
 _HEADROOM_FRACTION = 0.05
+# A job must store its results to end, and must end to be deleted. Only job metadata may therefore use half of
+# the headroom, and this part of a quota.
+_METADATA_BYTES = 256 << 20
+_METADATA_FRACTION = 0.1
 
 
 class EvictableCache(Protocol):
@@ -88,26 +92,29 @@ class DiskBudget:
         """Size of the evictable cache."""
         return 0 if self.cache is None else self.cache.size_bytes
 
-    def get_free_bytes(self) -> int:
+    def get_free_bytes(self, is_metadata: bool = False) -> int:
         """Return the bytes that can be reserved without eviction; negative if the budget is exceeded."""
         usage = shutil.disk_usage(self._directory)
-        free_bytes = usage.free - min(_HEADROOM_BYTES, int(usage.total * _HEADROOM_FRACTION))
-        if self._quota_bytes is not None:
-            free_bytes = min(free_bytes, self._quota_bytes - self.object_bytes - self.cache_bytes)
+        headroom_bytes = min(_HEADROOM_BYTES, int(usage.total * _HEADROOM_FRACTION))
+        free_bytes = usage.free - (headroom_bytes // 2 if is_metadata else headroom_bytes)
+        if (quota_bytes := self._quota_bytes) is not None:
+            if not is_metadata:
+                quota_bytes -= min(_METADATA_BYTES, int(quota_bytes * _METADATA_FRACTION))
+            free_bytes = min(free_bytes, quota_bytes - self.object_bytes - self.cache_bytes)
         return free_bytes - self._reserved_bytes
 
-    def reserve(self, byte_count: int) -> Reservation:
+    def reserve(self, byte_count: int, is_metadata: bool = False) -> Reservation:
         """Reserve `byte_count` bytes, or raise `OutOfSpaceError`.
 
         If space is short, `cache.evict` runs in the calling thread, while this object holds no lock.
         """
-        return Reservation(byte_count, self._adjust_reserved)
+        return Reservation(byte_count, lambda difference: self._adjust_reserved(difference, is_metadata))
 
-    def _adjust_reserved(self, byte_count: int) -> None:
+    def _adjust_reserved(self, byte_count: int, is_metadata: bool) -> None:
         previous_cache_bytes = None
         while True:
             with self._lock:
-                shortfall = byte_count - self.get_free_bytes() if byte_count > 0 else 0
+                shortfall = byte_count - self.get_free_bytes(is_metadata) if byte_count > 0 else 0
                 if shortfall <= 0:
                     self._reserved_bytes += byte_count
                     return

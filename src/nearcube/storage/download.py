@@ -48,7 +48,10 @@ def _store_copies(context: StorageContext, locations: Sequence[ObjectLocation]) 
     try:
         for streamed in context.remote.stream_objects(missing):
             copy = Copy(streamed.location.id, streamed.location.attempt)
-            with store.disk.reserve(streamed.location.size), store.create_staging_paths(1) as [path]:
+            with (
+                store.disk.reserve(streamed.location.size, streamed.marker.header.kind == "metadata"),
+                store.create_staging_paths(1) as [path],
+            ):
                 try:
                     _write_object(streamed, path, is_direct=True)  # Nothing reads a replica soon.
                 except UnavailableError as error:

@@ -83,7 +83,7 @@ class ModelHost:
 
     def _extract_bundle(self, location: ObjectLocation) -> Path:
         directory = self._bundle_directory / location.id
-        with self._context.store.disk.reserve(location.size):
+        with self._context.store.disk.reserve(location.size, is_metadata=True):
             extract_bundle(self._context.remote.read_file(location, BLOB_FILE), directory)
         return directory
 

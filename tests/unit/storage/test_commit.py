@@ -182,6 +182,19 @@ async def test_a_full_peer_fails_only_the_objects_that_do_not_fit(tmp_path):
         assert results[1].nodes == ("node0", "node1")
 
 
+async def test_job_metadata_is_saved_after_tiny_cubes_fill_every_disk(tmp_path):
+    async with start_storage_nodes(tmp_path, 2, quotas={0: 20_000, 1: 20_000}) as nodes:
+        for node in nodes:
+            with pytest.raises(OutOfSpaceError):
+                while True:
+                    with node.store.disk.reserve(300):
+                        node.install_object(b"cube")
+        put_blob, urls = nodes[0].context.remote.put_blob, [node.settings.url for node in nodes]
+        with pytest.raises(OutOfSpaceError):
+            await asyncio.to_thread(put_blob, urls, bytes(1000), "import")
+        await assert_saved_twice(nodes, (await asyncio.to_thread(put_blob, urls, bytes(1000), "metadata")).id)
+
+
 async def test_a_copy_that_is_damaged_before_its_commit_is_not_saved(two_nodes):
     node = two_nodes[0]
     object_id, record = node.install_object(b"cube")

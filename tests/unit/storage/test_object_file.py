@@ -78,7 +78,7 @@ class Cache:
 
 
 def test_reservations_evict_only_the_shortfall_and_respect_the_quota(tmp_path):
-    disk = DiskBudget(tmp_path, 1000)
+    disk = DiskBudget(tmp_path, 1111)  # 111 bytes are for metadata only.
     disk.cache = Cache()
     with pytest.raises(OutOfSpaceError):
         disk.reserve(1001)
