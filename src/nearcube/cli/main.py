@@ -52,6 +52,7 @@ def _handle_global_options(
 
 def main() -> None:
     """Run the command in `sys.argv`."""
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # Importing NumPy starts a spinning thread per core.
     try:
         create_app(sys.argv[1] if len(sys.argv) > 1 else None)(prog_name="nearcube")
     except BrokenPipeError:

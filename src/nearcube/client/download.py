@@ -4,15 +4,14 @@ import os
 import threading
 import time
 from collections import defaultdict
-from concurrent.futures import Future, ThreadPoolExecutor, wait
-from dataclasses import dataclass
+from concurrent.futures import ThreadPoolExecutor, wait
 from itertools import groupby
 from pathlib import Path
 
 import msgspec
 
 from nearcube.client import artifacts, download_directory
-from nearcube.client.download_directory import RECEIPT_VERSION, Receipt
+from nearcube.client.download_directory import RECEIPT_VERSION, Receipt, StagedCell
 from nearcube.client.progress import ProgressLine, format_bytes
 from nearcube.errors import ConflictError, InvalidRequestError, UnavailableError
 from nearcube.spec.encoding import Record
@@ -20,8 +19,7 @@ from nearcube.spec.results import Manifest, ObjectLocation
 from nearcube.storage.remote import RemoteObjects, StreamedObject
 
 _MAX_STREAM_COUNT = 32
-_PUBLISHER_COUNT = 16  # Concurrent fsync calls share the file system's journal commits.
-_PROGRESS_INTERVAL = 0.1
+_PUBLICATION_INTERVAL = 0.1
 
 
 class DownloadSummary(Record, frozen=True):
@@ -33,14 +31,6 @@ class DownloadSummary(Record, frozen=True):
     already_present: int
     not_done: int
     byte_count: int
-
-
-@dataclass
-class _StagedCell:
-    staged_directory: Path
-    cell_directory: Path
-    receipt: Receipt
-    pending_ids: list[str]  # Objects that are not staged yet, the cube first.
 
 
 def download_job(
@@ -74,7 +64,7 @@ def download_job(
 
 def _select_cells(
     manifest: Manifest, directory: Path, staging_directory: Path, predictions_only: bool
-) -> list[_StagedCell]:
+) -> list[StagedCell]:
     receipts = download_directory.read_receipts(directory, manifest)
     cells = []
     for index, cell in enumerate(manifest.cells):
@@ -94,12 +84,12 @@ def _select_cells(
             if object_id and not download_directory.is_object_present(cell_directory, receipt, object_id)
         ]
         if pending_ids:
-            cells.append(_StagedCell(staging_directory / str(index), cell_directory, receipt, pending_ids))
+            cells.append(StagedCell(staging_directory / str(index), cell_directory, receipt, pending_ids))
     return cells
 
 
 class _Transfer:
-    """Streams objects into staged cells, and publishes each cell as soon as it is complete."""
+    """Streams objects into staged cells, and meanwhile publishes the complete ones in batches."""
 
     def __init__(self, remote: RemoteObjects, progress: ProgressLine) -> None:
         self.byte_count = 0
@@ -107,28 +97,24 @@ class _Transfer:
         self._remote = remote
         self._progress = progress
         self._lock = threading.Lock()
+        self._complete_cells: list[StagedCell] = []
         self._is_aborted = False
 
-    def stream_cells(self, cells: list[_StagedCell], locations: dict[str, ObjectLocation]) -> None:
+    def stream_cells(self, cells: list[StagedCell], locations: dict[str, ObjectLocation]) -> None:
         groups = self._group_by_node(cells, locations)
         published_count = 0
-        publications: list[Future[None]] = []
-        with (
-            ThreadPoolExecutor(_PUBLISHER_COUNT) as publishers,
-            ThreadPoolExecutor(_MAX_STREAM_COUNT) as streams,
-        ):
+        with ThreadPoolExecutor(_MAX_STREAM_COUNT) as executor:
             try:
-                running = {
-                    streams.submit(self._stream_group, group, publishers, publications) for group in groups
-                }
-                while running or published_count < len(publications):
-                    finished, _ = wait(running or publications[published_count:], _PROGRESS_INTERVAL)
-                    running -= finished
-                    while published_count < len(publications) and publications[published_count].done():
-                        finished.add(publications[published_count])
-                        published_count += 1
-                    for future in finished:
-                        future.result()
+                streams = {executor.submit(self._stream_group, group) for group in groups}
+                while streams:
+                    finished_streams, streams = wait(streams, _PUBLICATION_INTERVAL)
+                    with self._lock:
+                        batch, self._complete_cells = self._complete_cells, []
+                    if batch:
+                        download_directory.publish_cells(batch)
+                    published_count += len(batch)
+                    for stream in finished_streams:
+                        stream.result()
                     text = f"{published_count:,}/{len(cells):,} cells, {format_bytes(self.byte_count)}"
                     self._progress.update(published_count, len(cells), text)
             except BaseException:
@@ -136,10 +122,10 @@ class _Transfer:
                 raise
 
     def _group_by_node(
-        self, cells: list[_StagedCell], locations: dict[str, ObjectLocation]
-    ) -> list[list[tuple[ObjectLocation, _StagedCell]]]:
+        self, cells: list[StagedCell], locations: dict[str, ObjectLocation]
+    ) -> list[list[tuple[ObjectLocation, StagedCell]]]:
         """Balance the cells over the replicas. A cell's objects share a stream, so it completes early."""
-        groups: dict[str, list[tuple[ObjectLocation, _StagedCell]]] = defaultdict(list)
+        groups: dict[str, list[tuple[ObjectLocation, StagedCell]]] = defaultdict(list)
         for cell in cells:
             url = ""
             for location in filter(None, map(locations.get, cell.pending_ids)):
@@ -151,26 +137,17 @@ class _Transfer:
                 groups[url].append((msgspec.structs.replace(location, urls=tuple(urls)), cell))
         return list(filter(None, groups.values()))
 
-    def _stream_group(
-        self,
-        group: list[tuple[ObjectLocation, _StagedCell]],
-        publishers: ThreadPoolExecutor,
-        publications: list[Future[None]],
-    ) -> None:
+    def _stream_group(self, group: list[tuple[ObjectLocation, StagedCell]]) -> None:
         cells_by_object = defaultdict(list)  # Cells of a custom grid that coincide share their objects.
         for location, cell in group:
             cells_by_object[location.id].append(cell)
         try:
             for streamed in self._remote.stream_objects(location for location, _ in group):
-                cell = cells_by_object[streamed.location.id].pop()
-                if self._stage_object(streamed, cell):
-                    arguments = cell.staged_directory, cell.cell_directory, cell.receipt
-                    publications.append(publishers.submit(download_directory.publish_cell, *arguments))
+                self._stage_object(streamed, cells_by_object[streamed.location.id].pop())
         except UnavailableError as error:
             self.failure = str(error)
 
-    def _stage_object(self, streamed: StreamedObject, cell: _StagedCell) -> bool:
-        """Write the files of `streamed`, and return whether that completed `cell`."""
+    def _stage_object(self, streamed: StreamedObject, cell: StagedCell) -> None:
         prefix = "cube.zarr/" if streamed.marker.header.kind == "cube" else ""
         file_sizes = {prefix + name: streamed.marker.get_file_size(name) for name in streamed.marker.files}
         paths = {
@@ -191,8 +168,9 @@ class _Transfer:
                             self.byte_count += len(part.data)
         except UnavailableError as error:
             self.failure = str(error)
-            return False
+            return
         with self._lock:
             cell.receipt.file_sizes[streamed.location.id] = file_sizes
             cell.pending_ids.remove(streamed.location.id)
-            return not cell.pending_ids
+            if not cell.pending_ids:
+                self._complete_cells.append(cell)

@@ -1,17 +1,18 @@
 """The directory that `download` fills: receipts, staging and atomic publication of cells."""
 
+import ctypes
 import fcntl
 import filecmp
 import os
 import shutil
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
 
 from nearcube.errors import ConflictError, NearcubeError
-from nearcube.service.files import sync_directory
 from nearcube.spec.encoding import Record
 from nearcube.spec.results import Manifest
 
@@ -30,12 +31,21 @@ class Receipt(Record, frozen=True):
     file_sizes: dict[str, dict[str, int]] = {}  # By object id, then by relative path.
 
 
+@dataclass
+class StagedCell:
+    """A cell whose files are written to `staged_directory` and then published as `cell_directory`."""
+
+    staged_directory: Path
+    cell_directory: Path
+    receipt: Receipt
+    pending_ids: list[str]  # Objects that are not staged yet, the cube first.
+
+
 @contextmanager
 def open_staging_directory(directory: Path) -> Iterator[Path]:
     """Lock `directory` against other downloads and yield an empty staging directory inside it."""
     directory.mkdir(parents=True, exist_ok=True)
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
+    with _open_directory(directory) as descriptor:
         lock_exclusively(descriptor, directory)
         staging_directory = directory / _STAGING_NAME
         shutil.rmtree(staging_directory, ignore_errors=True)
@@ -44,8 +54,6 @@ def open_staging_directory(directory: Path) -> Iterator[Path]:
             yield staging_directory
         finally:
             shutil.rmtree(staging_directory, ignore_errors=True)
-    finally:
-        os.close(descriptor)
 
 
 def lock_exclusively(descriptor: int, path: Path) -> None:
@@ -101,19 +109,38 @@ def get_staged_name(name: str) -> str:
     return entry + _STAGED_SUFFIX + separator + remainder
 
 
-def publish_cell(staged_directory: Path, cell_directory: Path, receipt: Receipt) -> None:
-    """Durably move a staged cell to `cell_directory`. If that exists, only its absent entries are added."""
-    (staged_directory / RECEIPT_NAME).write_bytes(msgspec.json.encode(receipt))
-    for entry in list(staged_directory.glob(f"*{_STAGED_SUFFIX}")):
-        entry.rename(entry.with_suffix(""))
-    for parent, _, names in os.walk(staged_directory):
-        for name in [*names, "."]:
-            sync_directory(f"{parent}/{name}")  # fsync by path, which works for files too.
-    if (cell_directory / RECEIPT_NAME).exists():
-        (staged_directory / RECEIPT_NAME).replace(cell_directory / RECEIPT_NAME)
-        _move_absent_entries(staged_directory, cell_directory)
-    else:
-        staged_directory.rename(cell_directory)
+def publish_cells(cells: list[StagedCell]) -> None:
+    """Sync complete `cells` and move them into place. An existing cell gains only its absent entries."""
+    for cell in cells:
+        for entry in list(cell.staged_directory.iterdir()):
+            entry.rename(entry.with_suffix(""))
+        (cell.staged_directory / RECEIPT_NAME).write_bytes(msgspec.json.encode(cell.receipt))
+    sync_trees([cell.staged_directory for cell in cells])
+    for cell in cells:
+        if (cell.cell_directory / RECEIPT_NAME).exists():
+            (cell.staged_directory / RECEIPT_NAME).replace(cell.cell_directory / RECEIPT_NAME)
+            _move_absent_entries(cell.staged_directory, cell.cell_directory)
+        else:
+            cell.staged_directory.rename(cell.cell_directory)
+
+
+def sync_trees(directories: list[Path]) -> None:
+    """Make the contents of `directories` durable with one call for their common file system."""
+    library = ctypes.CDLL(None, use_errno=True)
+    if not hasattr(library, "syncfs"):  # Only Linux has it.
+        return os.sync()
+    with _open_directory(directories[0]) as descriptor:
+        if library.syncfs(descriptor):
+            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), str(directories[0]))
+
+
+@contextmanager
+def _open_directory(directory: Path) -> Iterator[int]:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
 
 
 def _move_absent_entries(source_directory: Path, target_directory: Path) -> None:

@@ -97,7 +97,7 @@ class _TileRenderer:
         tile = self._profile.create_tile()
         for cell in reversed(cells):
             self._draw_cell(tile.transpose(2, 0, 1), geobox, cell)
-        np.copyto(tile, self._profile.nodata, where=is_outside[..., None])
+        np.copyto(tile, np.array(self._profile.nodata, tile.dtype), where=is_outside[..., None])
         return tile
 
     def _find_outside_pixels(self, geobox: GeoBox) -> NDArray[np.bool_]:
