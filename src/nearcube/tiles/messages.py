@@ -11,11 +11,12 @@ from nearcube.tiles.receipts import Receipt
 
 INVENTORY_PATH = "/internal/tiles/inventory"  # list[InventoryQuery] -> list[list[PackListing]]
 BLOCKS_PATH = "/internal/tiles/blocks"  # list[BlockSelection] -> the bytes of one pack
+ENTRIES_PATH = "/internal/tiles/entries"  # EntryQuery -> EntryCopies
 # DELIVERY_SIZE, a DeliveryBatch, and then the packs' bytes unless they are staged -> list[DeliveryStatus]
 DELIVERY_PATH = "/internal/tiles/deliveries"
 DELIVERY_SIZE = struct.Struct("<I")
 
-PackName = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{24}\Z")]  # Random, so never reused.
+PackName = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{24}\Z")]  # Random. Copies keep the name.
 DeliveryStatus = Literal["stored", "stale", "full"]  # "stale": a pack that it names is gone.
 
 
@@ -50,9 +51,24 @@ class Delivery(Record, frozen=True):
     group_key: str
     scene_key: str
     packs: dict[PackName, int]  # Size by name.
-    base_packs: frozenset[str]  # Stored packs that `receipt` also counts on.
-    rule_hash: int
-    receipt: Receipt
+    base_packs: frozenset[str]  # Stored packs that `receipts` also count on.
+    receipts: dict[int, Receipt]  # By `hash_rule`.
+
+
+class EntryQuery(Record, frozen=True):
+    """Asks for whole copies of the small entries of a group."""
+
+    group_key: str
+    scene_keys: set[str]
+    held_packs: set[str]  # The caller has these already.
+
+
+class EntryCopies(Record, frozen=True):
+    """Reply to `EntryQuery`."""
+
+    deliveries: list[Delivery]
+    data: bytes  # The packs of `deliveries`, concatenated.
+    omitted_scene_keys: set[str]  # Their entries are too large.
 
 
 class DeliveryBatch(Record, frozen=True):

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Collection, Iterable
+from pathlib import Path
 
 import numpy as np
 
@@ -11,13 +12,22 @@ from nearcube.raster.pack import Pack, encode_pack
 from nearcube.spec.node_calls import Coverage, CoverageQuery
 from nearcube.spec.scenes import unpack_scene
 from nearcube.tiles.index import Entry
-from nearcube.tiles.messages import BlockSelection, InventoryQuery, PackListing
+from nearcube.tiles.messages import (
+    BlockSelection,
+    Delivery,
+    EntryCopies,
+    EntryQuery,
+    InventoryQuery,
+    PackListing,
+)
 from nearcube.tiles.receipts import hash_rule, list_input_hashes
 from nearcube.tiles.store import TileStore
 
 logger = logging.getLogger(__name__)
 
 PACK_ERRORS = (CorruptPackError, FileNotFoundError)
+_SMALL_ENTRY_BYTES = 512 << 10  # Sending this much costs less than selecting some cells' blocks from it.
+_MAX_COPY_BYTES = 64 << 20
 
 
 def compute_coverage(store: TileStore, query: CoverageQuery) -> dict[str, Coverage]:
@@ -79,6 +89,24 @@ def extract_blocks(store: TileStore, selections: Iterable[BlockSelection]) -> by
     return b"".join(encode_pack(parts))
 
 
+def copy_small_entries(store: TileStore, query: EntryQuery) -> EntryCopies:
+    """Answer `query` with verified packs. A damaged entry is deleted instead."""
+    deliveries, data, omitted_scene_keys = [], bytearray(), set()
+    for key, entry in store.find_by_group(query.group_key).items():
+        if key[1] not in query.scene_keys:
+            continue
+        sizes = {name: size for name, size in entry.packs.items() if name not in query.held_packs}
+        if sum(sizes.values()) > min(_SMALL_ENTRY_BYTES, _MAX_COPY_BYTES - len(data)):
+            omitted_scene_keys.add(key[1])
+            continue
+        try:
+            data += b"".join(_read_verified_pack(store, name) for name in sizes)
+            deliveries.append(Delivery(*key, sizes, frozenset(entry.packs.keys() - sizes), entry.receipts))
+        except PACK_ERRORS:
+            store.delete_entries([key])
+    return EntryCopies(deliveries, bytes(data), omitted_scene_keys)
+
+
 def discard_damaged_packs(store: TileStore, names: Collection[str]) -> None:
     """Delete the packs `names`, and verify the other packs of their groups.
 
@@ -91,12 +119,18 @@ def discard_damaged_packs(store: TileStore, names: Collection[str]) -> None:
         store.delete_entries([key for key, entry in entries.items() if not _is_intact(store, entry)])
 
 
+def _read_verified_pack(store: TileStore, name: str) -> bytes:
+    data = Path(store.paths.get_pack_path(name)).read_bytes()
+    pack = Pack(data)
+    for layer_key in pack.layers:
+        pack.read_blocks(layer_key)
+    return data
+
+
 def _is_intact(store: TileStore, entry: Entry) -> bool:
     try:
         for name in entry.packs:
-            pack = Pack(store.paths.get_pack_path(name))
-            for layer_key in pack.layers:
-                pack.read_blocks(layer_key)
+            _read_verified_pack(store, name)
     except PACK_ERRORS:
         return False
     return True

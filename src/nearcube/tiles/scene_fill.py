@@ -222,8 +222,7 @@ class _Attempt:
             self._scene.key,
             {name: size for pack in packs for name, size in pack.sizes.items()},
             frozenset(pack.listing.name for pack in self._held_packs if pack.target_index == target_index),
-            hash_rule(self._read_rule, self._scene),
-            receipt,
+            {hash_rule(self._read_rule, self._scene): receipt},
         )
         status: DeliveryStatus = "stored"
         if delivery.packs or delivery.base_packs:

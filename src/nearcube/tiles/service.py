@@ -4,31 +4,32 @@ import asyncio
 import os
 from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager, suppress
+from functools import lru_cache
 from pathlib import Path
 
-from aiohttp import StreamReader, web
+from aiohttp import web
 from prometheus_client import Counter
 
+from nearcube.catalog import keys
 from nearcube.catalog.interface import Catalog
 from nearcube.errors import OutOfSpaceError, UnavailableError
-from nearcube.service.failpoints import check_failpoint
 from nearcube.service.peers import PeerSession
 from nearcube.service.server import create_message_response, read_message
 from nearcube.spec.cells import CellGroup
 from nearcube.spec.encoding import decode
 from nearcube.spec.node_calls import CoverageQuery, Holdings
+from nearcube.spec.records import NodeRecord
 from nearcube.spec.scenes import unpack_scene
 from nearcube.spec.settings import NodeSettings
 from nearcube.spec.units import BuildUnit, FetchUnit, FillTarget, SceneFill, UnitReport
 from nearcube.storage.disk import DiskBudget
 from nearcube.storage.threads import ThreadPool
 from nearcube.tiles import messages, queries
+from nearcube.tiles.deliveries import DeliveryReceiver
 from nearcube.tiles.fetcher_process import FetcherProcess
-from nearcube.tiles.store import TileStore, delete_files
+from nearcube.tiles.store import TileStore
 
 _THREADS = ThreadPool("tiles", 8)
-_RECEIVE_BYTES = 4 << 20
-_RECEIVE_TIMEOUT = 60.0  # For each `_RECEIVE_BYTES`.
 _STAGING_INTERVAL = 1.0
 
 _FETCHED_BYTES = Counter("nearcube_archive_fetched_bytes", "Bytes received from archives", ["source"])
@@ -44,6 +45,9 @@ class TileService:
         self._node_name = settings.name
         self._disk = disk
         self._store = TileStore(settings.data_dir)
+        self._catalog = catalog
+        self._peers = peers
+        self._receiver = DeliveryReceiver(self._store, disk)
         self._fetcher = FetcherProcess(settings)
 
     @property
@@ -63,7 +67,8 @@ class TileService:
         application.router.add_post("/internal/tiles/coverage", self._answer_coverage)
         application.router.add_post(messages.INVENTORY_PATH, self._answer_inventory)
         application.router.add_post(messages.BLOCKS_PATH, self._send_blocks)
-        application.router.add_post(messages.DELIVERY_PATH, self._receive_deliveries)
+        application.router.add_post(messages.ENTRIES_PATH, self._send_entries)
+        application.router.add_post(messages.DELIVERY_PATH, self._receiver.receive_batch)
 
     async def run(self) -> None:
         """Keep disk space reserved for the staged files of running fills. Cancel it to stop the service."""
@@ -94,10 +99,10 @@ class TileService:
 
         Copying them from another `tile_node` may raise `UnavailableError` or `OutOfSpaceError`.
         """
-        scene_keys = {unpack_scene(packed).key for packed in unit.scenes}
+        scene_keys = set(map(_get_scene_key, unit.scenes))
         with self._store.protect_entries([(unit.group_key, scene_key) for scene_key in scene_keys]):
             if unit.tile_node != self._node_name:
-                await self._copy_tiles(unit)
+                await self._copy_blocks(unit, await self._copy_small_entries(unit, scene_keys))
             paths = await _THREADS.run(self._store.use_entries, unit.group_key, scene_keys)
             yield {scene_key: list(map(Path, scene_paths)) for scene_key, scene_paths in paths.items()}
 
@@ -106,11 +111,26 @@ class TileService:
         if names := {os.path.basename(path) for path in paths}:
             await _THREADS.run(queries.discard_damaged_packs, self._store, names)
 
-    async def _copy_tiles(self, unit: BuildUnit) -> None:
+    async def _copy_small_entries(self, unit: BuildUnit, scene_keys: set[str]) -> set[str]:
+        """Copy the entries that are not worth selecting blocks from. Return the keys of the other scenes."""
+        registration = await self._catalog.get_entry(keys.NODES + unit.tile_node)
+        if registration is None:
+            raise UnavailableError(f"node {unit.tile_node} is not registered")
+        entries = await _THREADS.run(self._store.find_by_group, unit.group_key)
+        query = messages.EntryQuery(
+            unit.group_key, scene_keys, {name for entry in entries.values() for name in entry.packs}
+        )
+        url = decode(registration.value, NodeRecord).url
+        copies = await self._peers.call(url, messages.ENTRIES_PATH, query, messages.EntryCopies)
+        statuses = await _THREADS.run(self._receiver.store_packs, copies.deliveries, copies.data)
+        return scene_keys if "stale" in statuses else copies.omitted_scene_keys
+
+    async def _copy_blocks(self, unit: BuildUnit, scene_keys: set[str]) -> None:
         cells = [(item.cell, set(item.scene_indices)) for item in unit.cells if item.saved_cube is None]
         fills = []
         for index, packed in enumerate(unit.scenes):
-            if readers := tuple(cell for cell, scene_indices in cells if index in scene_indices):
+            readers = tuple(cell for cell, scene_indices in cells if index in scene_indices)
+            if readers and _get_scene_key(packed) in scene_keys:
                 target = FillTarget(CellGroup(unit.group_key, readers), self._node_name)
                 fills.append(SceneFill(packed, (target,), (unit.tile_node,)))
         if not fills:
@@ -147,58 +167,11 @@ class TileService:
         selections = await read_message(request, list[messages.BlockSelection])
         return web.Response(body=await _THREADS.run(queries.extract_blocks, self._store, selections))
 
-    async def _receive_deliveries(self, request: web.Request) -> web.Response:
-        (size,) = messages.DELIVERY_SIZE.unpack(
-            await _read_bytes(request.content, messages.DELIVERY_SIZE.size)
-        )
-        batch = decode(await _read_bytes(request.content, size), messages.DeliveryBatch)
-        sizes = {
-            self._store.paths.get_staged_path(name): size
-            for delivery in batch.deliveries
-            for name, size in delivery.packs.items()
-        }
-        statuses: list[messages.DeliveryStatus] = []
-        try:
-            with await _THREADS.run(self._disk.reserve, sum(sizes.values())):
-                if not batch.is_staged:
-                    await _receive_files(request.content, sizes)
-                check_failpoint("fetch.packs_received")
-                statuses = await _THREADS.run(self._store.install_deliveries, batch.deliveries)
-                check_failpoint("fetch.packs_installed")
-        except OutOfSpaceError:
-            await request.release()  # The sender reads the reply only after it has sent everything.
-            statuses = ["full"] * len(batch.deliveries)
-        finally:
-            if set(statuses) != {"stored"}:
-                await _THREADS.run(delete_files, sizes)
-        return create_message_response(statuses)
+    async def _send_entries(self, request: web.Request) -> web.Response:
+        query = await read_message(request, messages.EntryQuery)
+        return create_message_response(await _THREADS.run(queries.copy_small_entries, self._store, query))
 
 
-async def _read_bytes(stream: StreamReader, size: int) -> bytes:
-    try:
-        async with asyncio.timeout(_RECEIVE_TIMEOUT):
-            return await stream.readexactly(size)
-    except (asyncio.IncompleteReadError, TimeoutError) as error:
-        raise UnavailableError("the delivery ended early or stalled") from error
-
-
-async def _receive_files(stream: StreamReader, sizes: dict[str, int]) -> None:
-    """Write consecutive files from `stream`. Small files share one read and one call of a thread."""
-    pieces: list[tuple[str, int]] = []
-    piece_bytes = 0
-    for path, size in sizes.items():
-        for offset in range(0, size, _RECEIVE_BYTES):
-            pieces.append((path, min(_RECEIVE_BYTES, size - offset)))
-            piece_bytes += pieces[-1][1]
-            if piece_bytes >= _RECEIVE_BYTES:
-                await _THREADS.run(_append_pieces, pieces, await _read_bytes(stream, piece_bytes))
-                pieces, piece_bytes = [], 0
-    await _THREADS.run(_append_pieces, pieces, await _read_bytes(stream, piece_bytes))
-
-
-def _append_pieces(pieces: list[tuple[str, int]], data: bytes) -> None:
-    remainder = memoryview(data)
-    for path, size in pieces:
-        with open(path, "ab") as file:
-            file.write(remainder[:size])
-        remainder = remainder[size:]
+@lru_cache(8192)
+def _get_scene_key(packed_scene: bytes) -> str:
+    return unpack_scene(packed_scene).key

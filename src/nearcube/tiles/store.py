@@ -98,10 +98,11 @@ class TileStore:
                     statuses.append("stale")
                     continue
                 moved_names += delivery.packs
-                receipt = entry.receipts.get(delivery.rule_hash, Receipt()).merge(delivery.receipt)
-                entries[key] = Entry(
-                    entry.packs | delivery.packs, entry.receipts | {delivery.rule_hash: receipt}
-                )
+                receipts = {
+                    rule_hash: receipt.merge(entry.receipts.get(rule_hash, Receipt()))
+                    for rule_hash, receipt in delivery.receipts.items()
+                }
+                entries[key] = Entry(entry.packs | delivery.packs, entry.receipts | receipts)
                 added_bytes += entries[key].size - entry.size
                 statuses.append("stored")
             try:

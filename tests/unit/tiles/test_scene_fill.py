@@ -372,8 +372,10 @@ async def test_fetcher_process_is_replaced_after_a_crash(harness):
     await harness.check_cell(FIRST, "b")
 
 
-async def test_stolen_unit_copies_only_its_cells(harness):
-    await harness.fill(*np.ndindex(4, 4))
+@pytest.mark.parametrize("is_entry_small", [False, True])
+async def test_stolen_unit_copies_its_cells(harness, is_entry_small):
+    harness.update_band(size=len(create_band_file()))
+    await harness.fill(*np.ndindex(4, 2 if is_entry_small else 8))
     request_count = len(harness.server.exchanges)
     cells = [
         SimpleNamespace(cell=cell, scene_indices=(0,), saved_cube=None)
@@ -389,12 +391,14 @@ async def test_stolen_unit_copies_only_its_cells(harness):
         tile_node="a",
     )
     owner, thief = harness.nodes["a"].service, harness.nodes["b"].service
-    async with thief.open_tiles(unit) as paths:
+    async with thief.open_tiles(unit), thief.open_tiles(unit) as paths:
         assert thief.evict(1 << 40) == 0
         assert [path.stat().st_size for path in paths["scene"]] == [thief.size_bytes]
     await harness.check_cell(FIRST, "b")
     assert not await harness.is_stored(SECOND, "b")
-    assert thief.size_bytes < owner.size_bytes / 10
+    assert (
+        thief.size_bytes == owner.size_bytes if is_entry_small else thief.size_bytes < owner.size_bytes / 10
+    )
     assert len(harness.server.exchanges) == request_count
     assert thief.evict(1) > 0
 

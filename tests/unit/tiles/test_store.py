@@ -28,7 +28,7 @@ def add_pack(store, scene_key, base_packs=()):
     data = b"".join(encode_pack([encode_blocks(layer, np.arange(4096, dtype=np.uint16).reshape(64, 64))]))
     name = secrets.token_hex(12)
     Path(store.paths.get_staged_path(name)).write_bytes(data)
-    delivery = Delivery("group", scene_key, {name: len(data)}, frozenset(base_packs), 0, Receipt(1))
+    delivery = Delivery("group", scene_key, {name: len(data)}, frozenset(base_packs), {0: Receipt(1)})
     return store.install_deliveries([delivery])[0]
 
 
