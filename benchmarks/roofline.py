@@ -38,7 +38,7 @@ from tests.support import rasters
 from tests.support.cube_reference import compute_reference
 
 BAND_NAMES = tuple(name for name in BANDS if name != MASK_BAND)
-CHECKED_BANDS = ("B04", "B11", "B01")
+CHECKED_BANDS = ("B01", "B04", "B11")  # Without a mask, `clear_count` follows the first band.
 CASES = {
     "every_date": {},
     "monthly": {"period": "month"},

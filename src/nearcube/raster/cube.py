@@ -5,26 +5,25 @@ from itertools import groupby
 
 import numpy as np
 
+from nearcube.raster.base_cubes import DIGESTS_KEY, BaseCube
 from nearcube.raster.composites import Compositor, Planes
 from nearcube.raster.cube_metadata import write_metadata
 from nearcube.raster.gap_filling import GapFiller
 from nearcube.raster.missing_inputs import MissingInputs
 from nearcube.raster.sampling import CellSampler
 from nearcube.raster.scene_layers import PackPath, SceneOpener
-from nearcube.raster.shards import ShardWriter, read_shard_index
-from nearcube.raster.time_steps import VariableDigests, compute_digests, list_time_steps
+from nearcube.raster.shards import ShardWriter
+from nearcube.raster.time_steps import compute_digests, list_time_steps
 from nearcube.raster.variables import Variable, list_computed_variables, list_variables
 from nearcube.raster.work_grids import WorkGrid
 from nearcube.raster.workspace import trim_buffers
 from nearcube.spec.cells import Cell
-from nearcube.spec.encoding import decode, encode
+from nearcube.spec.encoding import encode
 from nearcube.spec.recipe import Recipe
 from nearcube.spec.scenes import Scene
 from nearcube.spec.units import GranuleFailure
 from nearcube.storage.object_file import ObjectReader, ObjectWriter
 
-# Zarr readers ignore unknown keys under an array. A change of the chunk encoding needs a new name.
-DIGESTS_KEY = "time/digests-1.msgpack"
 # Variables are computed in several passes if the whole planes that they hold would exceed this.
 MAX_RETAINED_BYTES = 96 << 20
 
@@ -49,7 +48,12 @@ def build_cube(
     variables = list_variables(recipe)
     digests = compute_digests(cell, recipe, steps, variables)
     shards = {variable.name: ShardWriter(writer, variable, cell.geobox, len(steps)) for variable in variables}
-    pending = _copy_matching_chunks(digests, shards, base_reader)
+    base = BaseCube(base_reader, cell.geobox, digests) if base_reader else None
+    all_indices = set(range(len(steps)))
+    pending = {
+        name: all_indices - base.copy_chunks(name, shard) if base else all_indices
+        for name, shard in shards.items()
+    }
 
     sampler = CellSampler(cell.geobox, recipe.read_rule)
     opener = SceneOpener(recipe, packs_by_scene_key)
@@ -58,9 +62,14 @@ def build_cube(
     try:
         for group in _group_variables(recipe, sampler.full_grid, len(steps)):
             step_indices = {variable: pending[variable.name] for variable in group}
-            for planes in _compute_filled_planes(
-                compositor, step_indices, labels, recipe.max_gap, sampler.full_grid
-            ):
+            fillers = {}
+            for band in (variable for variable in group if variable.is_band and recipe.max_gap):
+                base_planes = base.find_unfilled_planes(band) if base else {}
+                fillers[band] = GapFiller(
+                    band, pending[band.name], base_planes, labels, recipe.max_gap, sampler.full_grid
+                )
+                step_indices[band] = fillers[band].list_required_steps()
+            for planes in _fill_gaps(_compute_planes(compositor, step_indices), fillers, len(steps)):
                 if not missing_inputs:  # Otherwise the remaining steps only complete the list of them.
                     shards[planes.variable.name].write_planes(
                         planes.step_indices, planes.values, planes.work_grid
@@ -74,25 +83,6 @@ def build_cube(
         shard.write_index()
     writer.append(DIGESTS_KEY, encode(digests))
     write_metadata(writer, cell.geobox, labels, variables)
-
-
-def _copy_matching_chunks(
-    digests: dict[str, VariableDigests], shards: dict[str, ShardWriter], base_reader: ObjectReader | None
-) -> dict[str, set[int]]:
-    """Copy what `base_reader` has, and return the steps that remain to be computed, by variable name."""
-    pending = {name: set(range(len(own.steps))) for name, own in digests.items()}
-    if base_reader is None or DIGESTS_KEY not in base_reader.marker.files:
-        return pending
-    for name, base in decode(base_reader.read_file(DIGESTS_KEY), dict[str, VariableDigests]).items():
-        if name in digests and digests[name].settings == base.settings:
-            base_chunks = dict(
-                zip(base.steps, read_shard_index(base_reader, name, len(base.steps)), strict=True)
-            )
-            own_digests = enumerate(digests[name].steps)
-            chunks = {index: base_chunks[digest] for index, digest in own_digests if digest in base_chunks}
-            shards[name].copy_chunks(base_reader, chunks)
-            pending[name] -= chunks.keys()
-    return pending
 
 
 def _group_variables(recipe: Recipe, full_grid: WorkGrid, step_count: int) -> list[list[Variable]]:
@@ -112,24 +102,11 @@ def _compute_planes(compositor: Compositor, step_indices: dict[Variable, set[int
         yield from compositor.compute_planes(variables, run_indices)
 
 
-def _compute_filled_planes(
-    compositor: Compositor,
-    step_indices: dict[Variable, set[int]],
-    labels: list[int],
-    max_gap: int,
-    full_grid: WorkGrid,
+def _fill_gaps(
+    unfilled: Iterable[Planes], fillers: dict[Variable, GapFiller], step_count: int
 ) -> Iterator[Planes]:
-    fillers = {}
-    unfilled_indices = dict(step_indices)
-    for variable, indices in step_indices.items():
-        if max_gap and variable.is_band:
-            fillers[variable.name] = GapFiller(variable, sorted(indices), labels, max_gap, full_grid)
-            windows = (
-                range(max(index - max_gap, 0), min(index + max_gap + 1, len(labels))) for index in indices
-            )
-            unfilled_indices[variable] = set().union(*windows)
-    for planes in _compute_planes(compositor, unfilled_indices):
-        filler = fillers.get(planes.variable.name)
+    for planes in unfilled:
+        filler = fillers.get(planes.variable)
         yield from filler.add_planes(planes) if filler else [planes]
     for filler in fillers.values():
-        yield from filler.flush_planes(len(labels))
+        yield from filler.flush_planes(step_count)

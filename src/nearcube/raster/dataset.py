@@ -13,7 +13,7 @@ from xarray.core import indexing
 
 from nearcube.raster.cube_metadata import FORMAT_VERSION, FORMAT_VERSION_ATTRIBUTE
 from nearcube.raster.kernels.blosc import decode_reflectance
-from nearcube.raster.shards import ABSENT, get_shard_key, read_shard_index
+from nearcube.raster.shards import ABSENT, decode_chunk, get_shard_key, read_shard_index
 from nearcube.raster.workspace import get_buffer
 from nearcube.storage.marker import NewerFormatError
 from nearcube.storage.object_file import ObjectReader
@@ -91,7 +91,7 @@ class _ShardArray(BackendArray):
     def _decode_frame(self, frame: memoryview, plane: NDArray[Any]) -> None:
         values = plane.reshape(-1)
         stored = get_buffer("stored plane", values.shape, np.int16) if self._scale else values
-        imagecodecs.blosc_decode(frame, numthreads=1, out=stored.view(np.uint8))  # type: ignore[arg-type]
+        decode_chunk(frame, stored)
         if self._scale:
             decode_reflectance(stored, self._scale, values)
 

@@ -184,8 +184,9 @@ class CellSampler:
         height, stride = len(row_span.pixels), round_up(len(column_span.pixels), LANES)
         if height * stride > _MAX_WINDOW_PIXELS or max(height, stride) > _MAX_WINDOW_SIDE:
             raise InvalidRequestError(
-                f"a cell spans {stride} x {height} pixels of a source file; the limits are {_MAX_WINDOW_SIDE} "
-                f"a side and {_MAX_WINDOW_PIXELS} in all. Reduce grid.cell_size or grid.resolution"
+                f"a cell spans {stride} x {height} pixels of a source file; the limits are "
+                f"{_MAX_WINDOW_SIDE} a side and {_MAX_WINDOW_PIXELS} in all. "
+                "Reduce grid.cell_size or grid.resolution"
             )
         scratch_size = compute_scratch_size(height * stride)
         needs_fill = row_span.needs_fill or column_span.needs_fill

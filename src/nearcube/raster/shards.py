@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import Any
 
 import google_crc32c
+import imagecodecs
 import numpy as np
 from numpy.typing import NDArray
 
@@ -29,6 +30,11 @@ def read_shard_index(reader: ObjectReader, name: str, step_count: int) -> list[l
     data = reader.read_file(get_shard_key(name), -16 * step_count - _CHECKSUM_BYTES, -_CHECKSUM_BYTES)
     index: list[list[int]] = np.frombuffer(data, "<i8").reshape(-1, 2).tolist()
     return index
+
+
+def decode_chunk(frame: bytes | memoryview, output: NDArray[Any]) -> None:
+    """Write the stored values of a chunk to the contiguous `output`."""
+    imagecodecs.blosc_decode(frame, numthreads=1, out=output.data.cast("B"))  # type: ignore[arg-type]
 
 
 class ShardWriter:

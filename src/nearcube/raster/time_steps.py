@@ -12,7 +12,7 @@ import blake3
 import numpy as np
 import xxhash
 
-from nearcube.raster.variables import Variable
+from nearcube.raster.variables import CLEAR_COUNT, Variable
 from nearcube.spec.cells import Cell
 from nearcube.spec.encoding import Record, digest_value, encode
 from nearcube.spec.recipe import Composite, Recipe
@@ -36,6 +36,7 @@ class VariableDigests(Record, frozen=True):
 
     settings: str
     steps: list[bytes]
+    unfilled_steps: list[bytes] = []  # With gap filling: the same for the pixels that are not interpolated.
 
 
 def list_time_steps(cell: Cell, recipe: Recipe, scenes: Sequence[Scene]) -> list[TimeStep]:
@@ -90,7 +91,8 @@ def compute_digests(
         columns = [0, 1, *(index + 2 for index in variable.inputs)]
         data, width = table.take(columns, axis=1).tobytes(), len(columns) * _DIGEST_BYTES
         own = [xxhash.xxh3_128_digest(data[start * width : end * width]) for start, end in bounds]
-        if recipe.max_gap:
+        unfilled = own if recipe.max_gap and variable.is_band else []
+        if recipe.max_gap and variable.name != CLEAR_COUNT:
             labelled = [
                 digest + struct.pack("<q", step.label) for digest, step in zip(own, steps, strict=True)
             ]
@@ -100,7 +102,7 @@ def compute_digests(
                 )
                 for index, centre in enumerate(labelled)
             ]
-        digests[variable.name] = VariableDigests(digest_value((settings, variable.name)), own)
+        digests[variable.name] = VariableDigests(digest_value((settings, variable.name)), own, unfilled)
     return digests
 
 

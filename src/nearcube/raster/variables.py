@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from nearcube.raster.kernels.tables import NODATA
 from nearcube.spec.recipe import Recipe
 
+CLEAR_COUNT = "clear_count"
 STORED_UNITS = {"int16": 10000.0, "float32": 1.0}  # The stored value of 1, by `Recipe.dtype`.
 NODATA_VALUES = {"int16": float(NODATA), "float32": -math.inf}  # Inside the pixel path; they sort first.
 
@@ -34,7 +35,7 @@ def list_computed_variables(recipe: Recipe) -> list[Variable]:
     """Return the variables that are computed from scenes: the bands, and a composite's count."""
     variables = [Variable(band.name, recipe.dtype, True, band.inputs) for band in recipe.bands]
     if recipe.composite:
-        variables.append(Variable("clear_count", "int16", False, () if recipe.read_rule.mask else (0,)))
+        variables.append(Variable(CLEAR_COUNT, "int16", False, () if recipe.read_rule.mask else (0,)))
     return variables
 
 

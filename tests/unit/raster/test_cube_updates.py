@@ -35,7 +35,7 @@ def check_update(directory, base_path, recipe, sources, readable_sources, cell=C
 
 
 @pytest.mark.parametrize(
-    ("period", "max_gap", "first_read"), [(None, 0, 10), ("month", 0, 8), ("10d", 2, 4), ("all", 0, 0)]
+    ("period", "max_gap", "first_read"), [(None, 0, 10), ("month", 0, 8), ("10d", 2, 9), ("all", 0, 0)]
 )
 def test_later_end_date(tmp_path, sources, period, max_gap, first_read):
     recipe = create_recipe(period, max_gap=max_gap)
@@ -44,12 +44,13 @@ def test_later_end_date(tmp_path, sources, period, max_gap, first_read):
     check_update(tmp_path, path, recipe, sources, [])
 
 
-@pytest.mark.parametrize("max_gap", [0, 1])
-def test_reprocessed_and_withdrawn_scenes(tmp_path, sources, max_gap):
-    recipe = create_recipe(max_gap=max_gap)
+@pytest.mark.parametrize("dtype", ["int16", "float32"])
+@pytest.mark.parametrize("max_gap", [0, 1, 3])
+def test_reprocessed_and_withdrawn_scenes(tmp_path, sources, max_gap, dtype):
+    recipe = create_recipe(max_gap=max_gap, dtype=dtype)
     base_path = build_object(tmp_path, recipe, sources)
     sources[1:3] = [create_scene(99, 9)]
-    check_update(tmp_path, base_path, recipe, sources, sources[:4] if max_gap else sources[1:2])
+    check_update(tmp_path, base_path, recipe, sources, sources[1:2])
 
 
 def test_added_band_reads_only_that_band(tmp_path, sources):

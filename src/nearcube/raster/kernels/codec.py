@@ -20,7 +20,7 @@ from nearcube.raster.pack_blocks import CHECKSUM_MULTIPLIER
 
 CHECKSUM_BYTES = 8
 _LOW_WORD = 0xFFFFFFFF
-_EVEN_WORD_WEIGHTS = np.arange(1, 4 * LANES, 4, np.uint64) * CHECKSUM_MULTIPLIER
+_EVEN_WORD_WEIGHTS = np.arange(1, 4 * LANES, 4, dtype=np.uint64) * CHECKSUM_MULTIPLIER
 
 
 @subroutine
