@@ -31,6 +31,7 @@ def create_parser():
     existing.add_argument("--config", type=Path, help="its client.toml, with an administrator's token")
     existing.add_argument("--archive-url", help="a simulator on this machine, with the default extent")
     existing.add_argument("--host", default="127.0.0.1", help="this machine, as the nodes reach it")
+    existing.add_argument("--archive-port", type=int, default=0, help="without --archive-url, for a new one")
     existing.add_argument("--log-port", type=int, default=0, help="port of the model invocation log")
     existing.add_argument("--duration", type=float, default=60, help="seconds of load")
     for name, description in (("check", "check recorded histories again"), ("summarize", "add up reports")):

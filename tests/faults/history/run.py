@@ -88,7 +88,11 @@ def record_history(options, seed, directory):
         cluster, episodes = (None, []) if options.config else start_cluster(stack, options, seed, directory)
         archive_url = options.archive_url
         if not archive_url:
-            settings = {"host": bind_host, "cache_directory": str(directory / "archive")}
+            settings = {
+                "host": bind_host,
+                "port": options.archive_port,
+                "cache_directory": str(directory / "archive"),
+            }
             archive_url = stack.enter_context(start_archive(create_imagery(seed), **settings)).url
             archive_url = archive_url.replace(bind_host, "127.0.0.1")
         archive = CheckedArchive(Archive(archive_url), directory, history)
