@@ -31,6 +31,6 @@ class ThreadPool:
 
 # A download waits for another node's read. In one shared pool, two nodes' downloads could occupy every thread
 # and wait for each other; and reads would queue behind fsyncs.
-DISK_THREADS = ThreadPool("object-disk", 16)
+DISK_THREADS = ThreadPool("object-disk", 64)
 READ_THREADS = ThreadPool("object-read", 32)
 DOWNLOAD_THREADS = ThreadPool("object-download", 32)

@@ -68,8 +68,10 @@ class ArtifactProducer:
         """Run `task` in a worker and start to save its output."""
         self._resources.enter_context(self._store.pin_object(task.header.id))
         reservation = self._resources.enter_context(self._store.disk.reserve(0))
-        if expected_bytes:
-            await DISK_THREADS.run(reservation.resize, expected_bytes)
+        if expected_bytes and expected_bytes > self._store.disk.get_free_bytes():
+            await DISK_THREADS.run(reservation.resize, expected_bytes)  # Evicts tiles.
+        else:
+            reservation.resize(expected_bytes)
         with metrics.TASK_SECONDS.labels(task.header.kind).time():
             record = await self._production.pool.run_task(task)
         check_failpoint("commit.staged")
