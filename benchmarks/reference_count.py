@@ -4,7 +4,6 @@
 is submitted over a 150 ms link, and the archive has a connection cap, an outage and permanent gaps.
 """
 
-import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -12,28 +11,18 @@ from threading import Event
 
 import nearcube
 from benchmarks import harness
-from benchmarks.workloads import create_reference_workload
+from benchmarks.workloads import ROUND_TRIP_TIME, choose_hidden_ids, create_reference_workload
 from nearcube.simulator.archive import start_archive
 from nearcube.simulator.delay_proxy import start_delay_proxy
 from tests.support.archive import count_repeated_bytes
 from tests.support.oracle import select_latest_processings
 
-ROUND_TRIP_TIME = 0.15
 MAX_CONNECTIONS = 4
 
 
 def prefetch_two_thirds(cluster, archive, items, request, seed):
     """Fill the store while a third of the scenes are hidden; return the job, its usage and their ids."""
-
-    def is_hidden(item):
-        return (
-            random.Random(
-                f"{seed} {item['properties']['grid:code']} {item['properties']['datetime']}"
-            ).random()
-            < 1 / 3
-        )
-
-    hidden_ids = {item["id"] for item in items if is_hidden(item)}
+    hidden_ids = choose_hidden_ids(items, seed)
     archive.set_conditions(hidden=hidden_ids)
     job, usage = cluster.measure_job(request, prefetch=True)
     archive.reset_state()

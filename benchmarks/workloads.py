@@ -2,6 +2,7 @@
 
 import datetime
 import math
+import random
 from typing import NamedTuple
 
 import numpy as np
@@ -18,6 +19,7 @@ PRODUCTS = {"every_date": {}, "monthly": MONTHLY}
 CELL_WIDTH, CELL_HEIGHT = 6000, 5500  # Metres.
 START = datetime.date(2024, 1, 1)
 PIXEL_EPSG = 32632
+ROUND_TRIP_TIME = 0.15  # Of the reference request's link.
 REFERENCE_BBOX = (8.7, 46.1, 15.3, 49.6)  # 40 tiles in UTM zones 32 and 33; the region touches 34.
 
 
@@ -124,3 +126,12 @@ def create_reference_workload(seed, directory, scale=50, cell_count=4000):
     region_path.write_text(shapely.to_geojson(create_irregular_region(seed, cell_count)))
     grid = {"resolution": 10 * scale, "cell_size": [600 // scale, 550 // scale]}
     return Workload(imagery, create_request(imagery, str(region_path)) | MONTHLY | {"grid": grid})
+
+
+def choose_hidden_ids(items, seed):
+    """Return the item ids of a third of the acquisitions, which the reference request must fetch."""
+
+    def is_hidden(properties):
+        return random.Random(f"{seed} {properties['grid:code']} {properties['datetime']}").random() < 1 / 3
+
+    return {item["id"] for item in items if is_hidden(item["properties"])}

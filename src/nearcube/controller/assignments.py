@@ -74,9 +74,10 @@ class UnitTable:
         self.by_node: defaultdict[str, dict[str, ActiveUnit]] = defaultdict(dict)  # In assignment order.
         self.by_claim: dict[str, ActiveUnit] = {}
         self.fetches: dict[ActiveUnit, FetchWork] = {}
-        self.cell_counts: defaultdict[str, Counter[str]] = defaultdict(
-            Counter
-        )  # Unfinished, by node and job.
+        # Unfinished cells by node and job, and by the other node from which their inputs are copied.
+        self.cell_counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
+        self.copy_counts: Counter[str] = Counter()
+        self.job_nodes: dict[str, set[str]] = {}  # By job: the nodes with unfinished cells.
         self.uncommitted: list[ActiveUnit] = []  # Created, but not yet written to the catalog.
 
     def create_unit(self, node: str, assignment: Assignment, clock: float) -> None:
@@ -114,7 +115,14 @@ class UnitTable:
         return unit
 
     def _count_cells(self, unit: ActiveUnit, difference: int) -> None:
-        counts = self.cell_counts[unit.node]
-        counts[unit.assignment.job_id] += difference
-        if not counts[unit.assignment.job_id]:
-            del counts[unit.assignment.job_id]
+        job_id, work = unit.assignment.job_id, unit.assignment.work
+        if isinstance(work, BuildWork) and work.tile_node != unit.node:
+            self.copy_counts[work.tile_node] += difference
+        counts, nodes = self.cell_counts[unit.node], self.job_nodes.setdefault(job_id, set())
+        counts[job_id] += difference
+        nodes.add(unit.node)
+        if not counts[job_id]:
+            del counts[job_id]
+            nodes.remove(unit.node)
+        if not nodes:
+            del self.job_nodes[job_id]

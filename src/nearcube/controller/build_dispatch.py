@@ -1,209 +1,217 @@
-"""Turns buildable cells into build units: on the node that holds their inputs, or on an idle one."""
+"""Chooses the node of each buildable cell, so that a job's nodes finish together (journal/scheduling.md).
 
+A cell is queued under its home, a node that holds its inputs. It runs elsewhere if that finishes it sooner:
+preferably on a replica, which holds the inputs too, or else on a node that copies them first.
+"""
+
+import heapq
 import math
-import time
-from collections import Counter, defaultdict
-from dataclasses import dataclass
+from functools import cached_property
+from itertools import islice
 
-from nearcube.controller.assignments import ActiveUnit, Assignment, BuildWork
-from nearcube.controller.job_run import JobRun
+from nearcube.controller.assignments import ActiveUnit, BuildWork
+from nearcube.controller.build_units import create_build_unit
+from nearcube.controller.job_run import GroupRun, JobRun
 from nearcube.controller.leader_state import LeaderState
-from nearcube.spec.records import NodeRecord
+from nearcube.controller.node_loads import NodeLoads
 
-_QUEUE_SECONDS = 6.0  # Work queued on a node, which outlasts a controller failover.
-_MIN_QUEUE_DEPTH = 3  # Cells of one job for each worker.
-_MAX_QUEUE_DEPTH = 64
+_MIN_QUEUE_SECONDS = 0.25  # Covers a commit and the next assignment.
+_MAX_QUEUE_SECONDS = 6.0  # Outlasts a controller failover.
+_MAX_QUEUE_DEPTH = 64  # Cells of one job for each worker.
 _MIN_UNIT_CELLS = 8
-_MOVE_SECONDS = 0.5  # Cells move to an idle node only if they would otherwise wait longer than this.
-_CONTENTION_MARGIN = 2.0  # Or if this many more users compete for each worker of their node.
-_STRAGGLER_RATIO = 3.0
-_SPEED_HALF_LIFE = 5.0  # Seconds of busy time.
-
-
-@dataclass
-class _Speed:
-    """Exponentially decayed worker time and finished cells of a node."""
-
-    worker_seconds: float = 0.0
-    cell_count: float = 0.0
+_REPLICA_MARGIN = 1.1  # A replica takes cells if their home would finish this many times later.
+_REORDERED_GROUPS = 4  # A node builds its last groups in the order that leaves its replicas most to take.
+# Sending a cell's tiles costs its home about as much as building its cube, so cells are copied only if a
+# model or other users make them this many times as expensive.
+_COPY_MARGIN = 3.0
+_COPY_LATENCY = 0.3
+_CONTENTION_MARGIN = 2.0  # A busy node copies cells only from one with this many more competing users.
+_STRAGGLER_RATIO = 4.0
 
 
 class BuildDispatcher:
-    """Keeps node queues full, and balances them when a node runs out of local work."""
+    """Dispatches the cells of one job, in one scheduler pass."""
 
-    def __init__(self, state: LeaderState) -> None:
+    def __init__(self, state: LeaderState, run: JobRun) -> None:
         self._state = state
-        self._speeds: defaultdict[str, _Speed] = defaultdict(_Speed)
-        self._measured_at = time.monotonic()
+        self._run = run
+        self._loads = NodeLoads(state, run)
 
-    def record_finished_cell(self, node_name: str) -> None:
-        """Count a cell towards the speed of a node."""
-        self._speeds[node_name].cell_count += 1
+    def dispatch_cells(self) -> None:
+        """Top up the queues of the nodes that hold inputs, and then of those that should copy them."""
+        run, loads = self._run, self._loads
+        limits = {}
+        for name in filter(loads.is_available, run.queues.keys() | run.replica_queues.keys()):
+            limit = self._compute_limit(name)
+            # Waiting until a third of the queue is free makes fewer, larger units.
+            if loads.count_assigned(name) <= limit - math.ceil((limit - loads.get_worker_count(name)) / 3):
+                limits[name] = limit
+        names = sorted(limits, key=lambda name: (loads.estimate_finish(name), name))
+        for name in names:
+            while (count := limits[name] - loads.count_assigned(name)) > 0:
+                if not (self._assign_replica_cells(name, count) or self._assign_home_cells(name, count)):
+                    break
+        self._assign_copies()
 
-    def measure_speeds(self) -> None:
-        """Add the time since the last call to every busy node."""
-        now = time.monotonic()
-        elapsed, self._measured_at = now - self._measured_at, now
-        decay = 0.5 ** (elapsed / _SPEED_HALF_LIFE)
-        for name, node in self._state.membership.up_nodes.items():
-            if busy_count := min(node.worker_count, self._count_assigned(name)):
-                speed = self._speeds[name]
-                if speed.cell_count > node.worker_count:
-                    speed.worker_seconds *= decay
-                    speed.cell_count *= decay
-                speed.worker_seconds += elapsed * busy_count
-
-    def dispatch_local_cells(self, run: JobRun) -> None:
-        """Assign the buildable cells of `run` to the nodes that hold their inputs."""
-        nodes = self._state.get_eligible_nodes(run)
-        if not nodes:
-            return
-        for home, queue in list(run.queues.items()):
-            name = self._choose_node(run, home, nodes)
-            if self._state.membership.is_backing_off(name):
+    def find_stragglers(self) -> list[tuple[ActiveUnit, str]]:
+        """Return units of very slow nodes, each with an idle node that should build its cells instead."""
+        run, loads, costs = self._run, self._loads, self._run.costs
+        moves: dict[str, ActiveUnit] = {}
+        for name in self._state.units.job_nodes.get(run.job_id, ()):
+            if run.queued_counts[name] or costs.get_cell_seconds(name) < 2 * costs.mean_seconds:
                 continue
-            worker_count = nodes[name].worker_count
-            assigned_count = self._state.units.cell_counts[name][run.job_id]
-            # Assigning at most half of what is left keeps the end of a job available to idle nodes.
-            left_count = assigned_count + sum(map(int.bit_count, queue.values()))
-            depth = min(_QUEUE_SECONDS / self._get_cell_seconds(name), left_count / 2 / worker_count)
-            if self._speeds[name].cell_count < worker_count:
-                depth = 0
-            limit = math.ceil(min(max(depth, _MIN_QUEUE_DEPTH), _MAX_QUEUE_DEPTH) * worker_count)
-            if assigned_count <= limit * 2 / 3:
-                self._assign_cells(run, home, name, limit - assigned_count)
+            for unit in reversed(self._state.units.by_node[name].values()):
+                # A cell moves only once: it may be the cell that is slow, not the node.
+                if unit.assignment.job_id == run.job_id and unit.unfinished_ids - run.revoked_ids:
+                    targets = [item for item in self._list_targets(unit) if item not in moves]
+                    if targets:
+                        moves[min(targets, key=loads.get_cell_seconds)] = unit
+        return [(unit, target) for target, unit in moves.items()]
 
-    def balance_nodes(self) -> list[ActiveUnit]:
-        """Give idle nodes cells that wait for other nodes. Return straggling units to revoke."""
-        state = self._state
-        idle_counts = {
-            name: node.worker_count + 1 - self._count_assigned(name)
-            for name, node in state.membership.schedulable_nodes.items()
-            if self._count_assigned(name) <= node.worker_count and not state.membership.is_backing_off(name)
+    def reassign_unit(self, unit: ActiveUnit, name: str) -> None:
+        """Assign the cells of the released straggler `unit`, which are queued again, to node `name`."""
+        group, cell_mask = self._get_unfinished_cells(unit)
+        self._run.revoked_ids |= unit.unfinished_ids
+        for home, queued_mask in list(group.queued_masks.items()):
+            if moved_mask := queued_mask & cell_mask:
+                tile_node = home if moved_mask & ~group.replica_masks.get(name, 0) else name
+                create_build_unit(self._state, self._run, group, moved_mask, name, tile_node)
+
+    @cached_property
+    def _remaining_seconds(self) -> float:
+        """The time in which the nodes that hold inputs would finish the job's buildable cells together."""
+        run = self._run
+        names = (
+            run.queues.keys() | run.replica_queues.keys() | self._state.units.job_nodes.get(run.job_id, set())
+        )
+        cell_count = run.counts["queued"] + run.counts["running"]
+        return cell_count * run.costs.mean_seconds / sum(map(self._loads.get_worker_count, names))
+
+    def _compute_limit(self, name: str) -> int:
+        """Return the number of cells that node `name` may be assigned."""
+        worker_count = self._loads.get_worker_count(name)
+        if self._run.costs.finished_counts[name] < worker_count:
+            return 2 * worker_count
+        # Assigned cells cannot be balanced, so queues shrink towards the end of a job.
+        seconds = min(max(self._remaining_seconds / 4, _MIN_QUEUE_SECONDS), _MAX_QUEUE_SECONDS)
+        queue_length = math.ceil(seconds / self._loads.get_cell_interval(name))
+        return worker_count + min(queue_length, _MAX_QUEUE_DEPTH * worker_count)
+
+    def _assign_replica_cells(self, name: str, count: int) -> bool:
+        """Assign node `name` up to `count` cells of the home that finishes last, if it finishes sooner."""
+        loads = self._loads
+        groups = {
+            home: group
+            for group, replica_mask in self._run.replica_queues.get(name, {}).items()
+            for home, queued_mask in group.queued_masks.items()
+            if home != name and queued_mask & replica_mask
         }
-        if not idle_counts:
-            return []
-        backlogs: Counter[str] = Counter()
-        for run in state.runs.values():
-            for home, queue in run.queues.items():
-                backlogs[home] += sum(map(int.bit_count, queue.values()))
-        waits = {home: self._estimate_wait(home, count) for home, count in backlogs.items() if count}
-        for name in sorted(idle_counts, key=self._get_cell_seconds):
-            if not waits:
-                return self._find_stragglers(name, sum(idle_counts.values()) - len(idle_counts))
-            home = max(waits, key=waits.__getitem__)
-            if waits[home] < _MOVE_SECONDS + self._get_cell_seconds(name):
-                break
-            run = max(state.runs.values(), key=lambda run: len(run.queues.get(home, ())))
-            if name in state.get_eligible_nodes(run):
-                count = min(2 * idle_counts.pop(name), math.ceil(backlogs[home] / 2))
-                backlogs[home] -= self._assign_cells(run, home, name, count)
-                waits[home] = self._estimate_wait(home, backlogs[home])
-                if not backlogs[home]:
-                    del waits[home]
-        return []
-
-    def reassign_unit(self, unit: ActiveUnit) -> None:
-        """Assign the cells that revoking the straggler `unit` returned to its node's queue."""
-        if run := self._state.runs.get(unit.assignment.job_id):
-            nodes = self._state.get_eligible_nodes(run).keys() - {unit.node}
-            for _ in unit.unfinished_ids if nodes else ():
-                name = min(nodes, key=lambda name: (self._count_assigned(name), self._get_cell_seconds(name)))
-                self._assign_cells(run, unit.node, name, 1)
-
-    def _find_stragglers(self, idle_node: str, free_worker_count: int) -> list[ActiveUnit]:
-        """Return the last unit of each node that is far slower than `idle_node`."""
-        if self._speeds[idle_node].cell_count < 1:
-            return []
-        threshold = _STRAGGLER_RATIO * self._get_cell_seconds(idle_node) + _MOVE_SECONDS
-        stragglers = []
-        for name, units in self._state.units.by_node.items():
-            if free_worker_count > 0 and units and self._get_cell_seconds(name) > threshold:
-                for unit in reversed(units.values()):
-                    work = unit.assignment.work
-                    # A cell moves only once: it may be the cell that is slow, not the node.
-                    if isinstance(work, BuildWork) and work.tile_node == name and unit.unfinished_ids:
-                        if self._has_faster_peer(unit, idle_node):
-                            stragglers.append(unit)
-                            free_worker_count -= len(unit.unfinished_ids)
-                        break
-        return stragglers
-
-    def _has_faster_peer(self, unit: ActiveUnit, idle_node: str) -> bool:
-        """Return whether `idle_node` also finished far more cells of the same job, for each worker."""
-        run, nodes = self._state.runs.get(unit.assignment.job_id), self._state.view.nodes
-        if run is None or unit.node not in nodes:
+        if not groups:
             return False
-        slow, fast = (run.finished_counts[name] / nodes[name].worker_count for name in (unit.node, idle_node))
-        return fast >= _STRAGGLER_RATIO * (slow + 1)
+        home = max(groups, key=loads.estimate_finish)
+        gain = loads.estimate_finish(home) - _REPLICA_MARGIN * loads.estimate_finish(name, 1)
+        if gain <= 0:
+            return False
+        even_count = gain / (loads.get_cell_interval(home) + loads.get_cell_interval(name))
+        group = groups[home]
+        cell_mask = group.queued_masks[home] & group.replica_masks[name]
+        self._assign_cells(group, cell_mask, math.ceil(min(count, even_count)), name, name)
+        return True
 
-    def _choose_node(self, run: JobRun, home: str, nodes: dict[str, NodeRecord]) -> str:
-        """Return `home`, unless it is not eligible or many more users compete for it than for another."""
-        if home not in nodes:
-            return min(nodes, key=lambda name: self._count_assigned(name) / nodes[name].worker_count)
-        contention = self._measure_contention(run, home, nodes[home])
-        if contention < _CONTENTION_MARGIN:
-            return home
-        lowest, name = min((self._measure_contention(run, name, node), name) for name, node in nodes.items())
-        return name if contention - lowest >= _CONTENTION_MARGIN else home
+    def _assign_home_cells(self, name: str, count: int) -> bool:
+        """Assign node `name` up to `count` of its own cells, except those that a replica finishes sooner."""
+        loads, queue = self._loads, self._run.queues.get(name)
+        if not queue:
+            return False
 
-    def _measure_contention(self, run: JobRun, name: str, node: NodeRecord) -> float:
-        """Return the number of other users that compete for each worker of a node."""
-        counts: Counter[str] = Counter()
-        for job_id, count in self._state.units.cell_counts[name].items():
-            if (other := self._state.runs.get(job_id)) and other.user != run.user:
-                counts[other.user] += count
-        return sum(min(1.0, count / node.worker_count) for count in counts.values())
+        def estimate_replica_finish(group: GroupRun) -> float:
+            finishes = (
+                _REPLICA_MARGIN * loads.estimate_finish(replica, queue[group].bit_count())
+                for replica, replica_mask in group.replica_masks.items()
+                if replica != name and not queue[group] & ~replica_mask and loads.is_available(replica)
+            )
+            return min(finishes, default=math.inf)
 
-    def _count_assigned(self, name: str) -> int:
-        return self._state.units.cell_counts[name].total()
+        groups = queue if len(queue) <= _REORDERED_GROUPS else islice(queue, 1)
+        group = max(groups, key=estimate_replica_finish)
+        if loads.estimate_completion(name, 1) > estimate_replica_finish(group):
+            return False
+        self._assign_cells(group, queue[group], count, name, name)
+        return True
 
-    def _get_worker_count(self, name: str) -> int:
-        node = self._state.view.nodes.get(name)
-        return node.worker_count if node else 1
+    def _assign_copies(self) -> None:
+        """Assign cells to nodes that lack their inputs, where the copy costs less than it saves."""
+        run, loads = self._run, self._loads
+        homes = [(-loads.estimate_finish(home), home) for home in run.queues if self._is_copy_cheap(home)]
+        if not homes:
+            return
+        heapq.heapify(homes)
+        names = [
+            name
+            for name in filter(loads.is_available, loads.nodes)
+            if not run.queued_counts[name] and loads.count_assigned(name) <= loads.get_worker_count(name)
+        ]
+        copy_counts = self._state.units.copy_counts
+        for name in sorted(
+            names, key=lambda name: (loads.estimate_completion(name, 1), hash((run.job_id, name)))
+        ):
+            while homes:
+                home = homes[0][1]
+                spare_count = loads.get_worker_count(name) + 1 - loads.count_assigned(name)
+                count = min(spare_count, math.ceil(run.queued_counts[home] / 2))
+                copy_seconds = _COPY_LATENCY + (copy_counts[home] / 2 + count) * run.costs.copy_seconds
+                if copy_seconds + loads.estimate_completion(name, count) < loads.estimate_finish(home):
+                    break
+                heapq.heappop(homes)
+            else:
+                return
+            if home not in loads.nodes or self._is_less_contended(name, home):
+                # From the end of the queue, so that other nodes copy the tiles of few groups.
+                group, cell_mask = next(reversed(run.queues[home].items()))
+                self._assign_cells(group, cell_mask, count, name, home)
+                heapq.heappop(homes)
+                if run.queued_counts[home]:
+                    heapq.heappush(homes, (-loads.estimate_finish(home), home))
 
-    def _get_cell_seconds(self, name: str) -> float:
-        """Return the time that a worker of node `name` spends on a cell; a lower bound at first."""
-        speed = self._speeds[name]
-        running_count = min(self._get_worker_count(name), self._count_assigned(name))
-        return max(speed.worker_seconds / max(speed.cell_count, running_count, 1), 0.01)
+    def _is_copy_cheap(self, home: str) -> bool:
+        costs = self._run.costs
+        cell_seconds = costs.mean_seconds * (1 + self._loads.measure_contention(home))
+        return home not in self._loads.nodes or cell_seconds >= _COPY_MARGIN * costs.copy_seconds
 
-    def _estimate_wait(self, name: str, backlog_count: int) -> float:
-        """Return the time until node `name` would start the last of its assigned and queued cells."""
-        rounds = (self._count_assigned(name) + backlog_count) / self._get_worker_count(name) - 1
-        return rounds * self._get_cell_seconds(name)
+    def _is_less_contended(self, name: str, home: str) -> bool:
+        contention = self._loads.measure_contention(name)
+        return contention < 1 or contention + _CONTENTION_MARGIN <= self._loads.measure_contention(home)
 
-    def _assign_cells(self, run: JobRun, home: str, name: str, count: int) -> int:
-        """Assign up to `count` cells from the queue of `home` to node `name`. Return how many."""
-        state, queue, assigned_count = self._state, run.queues.get(home, {}), 0
-        node = state.membership.up_nodes[name]
-        while queue and assigned_count < count:
-            # Other nodes take from the end, so that they copy the tiles of few groups.
-            group = next(iter(queue) if name == home else reversed(queue))
-            size = min(count - assigned_count, max(node.worker_count, _MIN_UNIT_CELLS))
-            cells = list(group.iterate_cells(queue[group]))[:size]
-            queue[group] &= ~sum(1 << planned.cell.index for planned in cells)
-            if not queue[group]:
-                del queue[group]
-            run.dirty_groups.add(group)
-            saved = state.view.objects.get_objects(item for cell in cells for item in cell.artifact_ids)
-            claims: list[str] = []
-            final_ids, cell_mask = [], 0
-            for planned in cells:
-                required = [
-                    object_id
-                    for object_id in planned.artifact_ids
-                    if object_id not in saved or state.membership.is_object_lost(saved[object_id])
-                ]
-                # Another job may have claimed or saved an artifact since this job's queue was refreshed.
-                if required and not any(item in state.units.by_claim or item in claims for item in required):
-                    claims += required
-                    final_ids.append(required[-1])
-                    cell_mask |= 1 << planned.cell.index
-            if cell_mask:
-                work = BuildWork(group.index, cell_mask, home, tuple(final_ids))
-                assignment = Assignment(run.job_id, run.user, node.boot_id, tuple(claims), work)
-                state.units.create_unit(name, assignment, state.membership.clock)
-                run.totals["cells_moved"] += len(final_ids) * (name != home)
-            assigned_count += len(cells)
-        return assigned_count
+    def _list_targets(self, unit: ActiveUnit) -> list[str]:
+        """Return the nodes with an idle worker that have proved far faster than the node of `unit`."""
+        run, loads, costs = self._run, self._loads, self._run.costs
+        group, cell_mask = self._get_unfinished_cells(unit)
+        holders = [name for name, mask in group.tile_replicas.items() if not cell_mask & ~mask]
+        names = loads.nodes if self._is_copy_cheap(unit.node) else filter(None, [group.tiles.node, *holders])
+
+        def count_rounds(name: str) -> float:
+            return costs.finished_counts[name] / loads.get_worker_count(name)
+
+        return [
+            name
+            for name in filter(loads.is_available, names)
+            if loads.count_assigned(name) < loads.get_worker_count(name)
+            and not run.queued_counts[name]
+            and costs.get_cell_seconds(unit.node)
+            > _STRAGGLER_RATIO * loads.get_cell_seconds(name) + _COPY_LATENCY
+            and count_rounds(name) >= 2 * (count_rounds(unit.node) + 1)
+        ]
+
+    def _get_unfinished_cells(self, unit: ActiveUnit) -> tuple[GroupRun, int]:
+        work = unit.assignment.work
+        assert isinstance(work, BuildWork)
+        group = self._run.groups[work.group_index]
+        cells = group.iterate_cells(work.cell_mask)
+        return group, sum(
+            1 << item.cell.index for item in cells if unit.unfinished_ids & set(item.artifact_ids)
+        )
+
+    def _assign_cells(self, group: GroupRun, cell_mask: int, count: int, name: str, tile_node: str) -> None:
+        count = min(count, max(self._loads.get_worker_count(name), _MIN_UNIT_CELLS))
+        unit_mask = sum(1 << planned.cell.index for planned in islice(group.iterate_cells(cell_mask), count))
+        create_build_unit(self._state, self._run, group, unit_mask, name, tile_node)

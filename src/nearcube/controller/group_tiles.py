@@ -48,11 +48,18 @@ class GroupTiles:
             masks &= np.frombuffer(coverage.stored_masks, "<u8")
         return int(np.bitwise_count(masks).sum())
 
+    def find_complete_cells(self, coverage: Coverage) -> int:
+        """Return the mask of the cells that a node with `coverage` can build."""
+        stored, covered = (
+            np.frombuffer(data, "<u8") for data in (coverage.stored_masks, coverage.covered_masks)
+        )
+        missing = self._find_missing(stored, covered)
+        return int(np.bitwise_or.reduce(self.cell_masks) & ~np.bitwise_or.reduce(missing))
+
     def get_missing_masks(self) -> Masks:
         """Return, for each scene, the cells that lack it and that no earlier scene of its day covers."""
         if self._missing is None:
-            hidden = self._combine_predecessors(self._covered & self.cell_masks)
-            self._missing = self.cell_masks & ~self._stored & ~hidden
+            self._missing = self._find_missing(self._stored, self._covered)
         return self._missing
 
     def get_fillable_masks(self) -> Masks:
@@ -61,6 +68,9 @@ class GroupTiles:
             missing = self.get_missing_masks()
             self._fillable = missing & ~self._combine_predecessors(missing)
         return self._fillable
+
+    def _find_missing(self, stored: Masks, covered: Masks) -> Masks:
+        return self.cell_masks & ~stored & ~self._combine_predecessors(covered & self.cell_masks)
 
     def _combine_predecessors(self, masks: Masks) -> Masks:
         """Return, for each scene, the union of `masks` over the scenes before it in its day's mosaic."""

@@ -1,13 +1,14 @@
 """The leader's state of one planned job. It is derived from the plan and the catalog."""
 
 import heapq
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 import numpy as np
 
 from nearcube.controller.assignments import UnitTable
+from nearcube.controller.build_costs import BuildCosts, estimate_tile_bytes
 from nearcube.controller.group_tiles import GroupTiles
 from nearcube.controller.lineage import create_lineage, digest_request_fields
 from nearcube.controller.membership import Membership
@@ -25,6 +26,7 @@ class GroupRun:
     index: int
     plan: PlanGroup
     tiles: GroupTiles
+    tile_bytes: int  # An estimate.
     done_mask: int = 0
     unbuilt_mask: int = 0  # Pending, without a saved cube.
     waiting_mask: int = 0  # Unbuilt, and lacking tiles.
@@ -32,7 +34,11 @@ class GroupRun:
     failures: dict[int, CellFailure] = field(default_factory=dict)
     attempt_counts: Counter[int] = field(default_factory=Counter)
     counts: Counter[str] = field(default_factory=Counter)  # The group's share of `JobRun.counts`.
-    queued_nodes: tuple[str, ...] = ()  # Keys of `JobRun.queues` under which the group appears.
+    # The remaining fields are by node.
+    replica_input_counts: dict[str, int] = field(default_factory=dict)  # Stored (cell, scene) pairs.
+    tile_replicas: dict[str, int] = field(default_factory=dict)  # Cells whose tiles another node has too.
+    queued_masks: dict[str, int] = field(default_factory=dict)  # The group's entries in `JobRun.queues`.
+    replica_masks: dict[str, int] = field(default_factory=dict)  # And in `JobRun.replica_queues`.
 
     @property
     def is_finished(self) -> bool:
@@ -48,6 +54,9 @@ class GroupRun:
         return CellGroup(self.plan.key, tuple(planned.cell for planned in self.iterate_cells(cell_mask)))
 
 
+_Queues = dict[str, dict[GroupRun, int]]  # Cell masks by node and group.
+
+
 class JobRun:
     """Cell states and work queues of a build or prefetch job."""
 
@@ -60,14 +69,18 @@ class JobRun:
         self.plan = plan
         times = np.array([scene.time for scene in plan.scenes], np.float64)
         self.groups = [
-            GroupRun(index, group, GroupTiles(group, times)) for index, group in enumerate(plan.groups)
+            GroupRun(index, group, GroupTiles(group, times), estimate_tile_bytes(plan, group))
+            for index, group in enumerate(plan.groups)
         ]
         self.cell_count = sum(len(group.cells) for group in plan.groups)
         self.counts: Counter[str] = Counter()  # Cells by state, and artifacts by kind and origin.
         self.totals: Counter[str] = Counter()  # Counters of `Progress`.
         self.failure_counts: Counter[str] = Counter()  # By reason.
-        self.finished_counts: Counter[str] = Counter()  # Cells by the node that built them.
-        self.queues: defaultdict[str, dict[GroupRun, int]] = defaultdict(dict)  # Buildable cells by node.
+        self.costs = BuildCosts(plan)
+        self.queues: _Queues = {}  # Buildable cells by their home: a node that holds their inputs.
+        self.queued_counts: Counter[str] = Counter()  # Of `queues`.
+        self.replica_queues: _Queues = {}  # Buildable cells by each other node that holds their inputs.
+        self.revoked_ids: set[str] = set()  # Artifacts that were taken away from a slow node.
         self.dirty_groups = set(self.groups)
         self.unplaced_groups: set[GroupRun] = set()
         self.unavailable: dict[int, dict[str, GranuleFailure]] = {}  # By scene index and granule id.
@@ -119,6 +132,16 @@ class JobRun:
     def unplace_group(self, group: GroupRun) -> None:
         """Discard what is known about the tiles of `group`."""
         group.tiles.assign_node(None, None)
+        group.tile_replicas = {}
+        self.dirty_groups.add(group)
+
+    def dequeue_cells(self, group: GroupRun, cell_mask: int) -> None:
+        """Remove the cells in `cell_mask` from the queues until the group's next refresh."""
+        queued, replicas = (
+            {name: mask & ~cell_mask for name, mask in masks.items()}
+            for masks in (group.queued_masks, group.replica_masks)
+        )
+        self._replace_queue_entries(group, queued, replicas)
         self.dirty_groups.add(group)
 
     def find_fill_targets(self, scene_index: int) -> list[tuple[GroupRun, int, int]]:
@@ -151,6 +174,7 @@ class JobRun:
         self.dirty_groups.discard(group)
         counts: Counter[str] = Counter()
         queued: Counter[str] = Counter()
+        replicas: Counter[str] = Counter()
         group.done_mask = group.unbuilt_mask = group.running_mask = 0
         for planned, records in self._read_saved_records(group, objects, membership):
             bit = 1 << planned.cell.index
@@ -169,12 +193,16 @@ class JobRun:
                 group.running_mask |= bit
             elif has_cube:
                 queued[holders[0][0]] |= bit
+                for name in holders[0][1:]:
+                    replicas[name] |= bit
         self._refresh_tiles(group)
         if ready_mask := group.unbuilt_mask & ~group.waiting_mask & ~group.running_mask:
             if self.is_prefetch:
                 group.done_mask = ready_mask
             elif group.tiles.node is not None:
                 queued[group.tiles.node] |= ready_mask
+                for name, cell_mask in group.tile_replicas.items():
+                    replicas[name] |= cell_mask & ready_mask
         counts["done"] = group.done_mask.bit_count()
         counts["waiting"] = group.waiting_mask.bit_count()
         counts["running"] = group.running_mask.bit_count()
@@ -182,7 +210,7 @@ class JobRun:
         self.counts.subtract(group.counts)
         self.counts.update(counts)
         group.counts = counts
-        self._replace_queue_entries(group, queued)
+        self._replace_queue_entries(group, queued, replicas)
 
     def _read_saved_records(
         self, group: GroupRun, objects: ObjectIndex, membership: Membership
@@ -210,11 +238,24 @@ class JobRun:
             indices = tiles.scene_indices[tiles.get_fillable_masks() & np.uint64(group.waiting_mask) != 0]
             self.queue_scenes(indices[~self._is_queued[indices]].tolist())
 
-    def _replace_queue_entries(self, group: GroupRun, queued: Counter[str]) -> None:
-        for name in set(group.queued_nodes) - queued.keys():
-            self.queues[name].pop(group, None)
-            if not self.queues[name]:
-                del self.queues[name]
-        for name, cell_mask in queued.items():
-            self.queues[name][group] = cell_mask
-        group.queued_nodes = tuple(queued)
+    def _replace_queue_entries(
+        self, group: GroupRun, queued: dict[str, int], replicas: dict[str, int]
+    ) -> None:
+        for sign, masks in (-1, group.queued_masks), (1, queued):
+            for name, cell_mask in masks.items():
+                self.queued_counts[name] += sign * cell_mask.bit_count()
+        _replace_entries(self.queues, group, group.queued_masks, queued)
+        _replace_entries(self.replica_queues, group, group.replica_masks, replicas)
+
+
+def _replace_entries(
+    queues: _Queues, group: GroupRun, masks: dict[str, int], new_masks: dict[str, int]
+) -> None:
+    """Set `masks`, the entries of `group` in `queues`, to the non-zero `new_masks`, keeping queue order."""
+    for name in masks.keys() | new_masks.keys():
+        if cell_mask := new_masks.get(name):
+            masks[name] = queues.setdefault(name, {})[group] = cell_mask
+        elif name in masks:
+            del masks[name], queues[name][group]
+            if not queues[name]:
+                del queues[name]

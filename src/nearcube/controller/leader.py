@@ -8,6 +8,7 @@ from nearcube.controller.leader_state import LeaderState
 from nearcube.controller.planning import Planning
 from nearcube.controller.repair import run_repair
 from nearcube.controller.scheduler import Scheduler
+from nearcube.controller.tile_replication import TileReplication
 
 
 class Leader:
@@ -26,3 +27,4 @@ class Leader:
             tasks.create_task(self._scheduler.run())
             tasks.create_task(JobLifecycle(self.state, self.jobs, self.planning).run())
             tasks.create_task(run_repair(self.state))
+            tasks.create_task(TileReplication(self.state).run())

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 from nearcube.controller.assignments import UnitTable
 from nearcube.controller.election import Leadership
-from nearcube.controller.job_run import JobRun
+from nearcube.controller.job_run import GroupRun, JobRun
 from nearcube.controller.membership import Membership
 from nearcube.controller.node_client import NodeClient
 from nearcube.controller.view import CatalogView
@@ -77,6 +77,8 @@ class LeaderState:
     units: UnitTable = field(default_factory=UnitTable)
     # By node: the keys of the scenes of which it may hold tiles. Cleared when no job is live.
     held_scenes: defaultdict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
+    # Placed groups whose tiles have no second copy, with their job's id.
+    uncopied_groups: dict[GroupRun, str] = field(default_factory=dict)
     roots: RootGuard = field(default_factory=RootGuard)
     scheduler_wakeup: asyncio.Event = field(default_factory=asyncio.Event)
     scheduler_pass: asyncio.Event = field(default_factory=asyncio.Event)  # Pulsed after each pass.

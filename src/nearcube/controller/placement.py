@@ -62,7 +62,7 @@ def place_groups(state: LeaderState, run: JobRun, groups: Sequence[GroupRun], in
 
     candidates: dict[GroupRun, list[str]] = {}
     for group in groups:
-        counts = {
+        group.replica_input_counts = counts = {
             name: group.tiles.count_inputs(group.unbuilt_mask, coverage)
             for name, coverage in inventory[group.plan.key].items()
             if name in nodes
@@ -77,5 +77,15 @@ def place_groups(state: LeaderState, run: JobRun, groups: Sequence[GroupRun], in
         name = min(candidates[group] or nodes, key=rank_node)
         loads[name] += group.unbuilt_mask.bit_count()
         group.tiles.assign_node(name, inventory[group.plan.key].get(name))
+        group.tile_replicas = {
+            other: cell_mask
+            for other, coverage in inventory[group.plan.key].items()
+            if other != name and (cell_mask := group.tiles.find_complete_cells(coverage))
+        }
         run.dirty_groups.add(group)
     run.unplaced_groups -= moved
+    source = state.view.sources.get(run.plan.source)
+    if run.job_id in state.runs and source and not source.single_copy:  # A dry run is not in `runs`.
+        for group in groups:
+            if all(group.unbuilt_mask & ~cell_mask for cell_mask in group.tile_replicas.values()):
+                state.uncopied_groups[group] = run.job_id

@@ -15,6 +15,7 @@ from nearcube.controller.build_dispatch import BuildDispatcher
 from nearcube.controller.fill_dispatch import dispatch_fills
 from nearcube.controller.job_run import JobRun
 from nearcube.controller.leader_state import LeaderState
+from nearcube.controller.node_loads import NodeLoads
 from nearcube.controller.reports import FailureBatch, apply_report
 from nearcube.spec.encoding import decode, encode
 from nearcube.spec.results import FINAL_JOB_STATES
@@ -33,7 +34,7 @@ class Scheduler:
 
     def __init__(self, state: LeaderState) -> None:
         self._state = state
-        self._builds = BuildDispatcher(state)
+        self._measured_at = time.monotonic()
         self._boot_ids: dict[str, str] = {}  # Of the schedulable nodes at the last pass.
         self._liveness: tuple[set[str], set[str]] = (set(), set())
         for name, value in state.view.units.items():
@@ -65,9 +66,9 @@ class Scheduler:
             if entry.key.startswith(keys.OBJECTS):
                 object_ids.append(entry.key.removeprefix(keys.OBJECTS))
                 if not entry.deleted and (unit := state.units.record_commit(object_ids[-1])):
-                    self._builds.record_finished_cell(unit.node)
-                    if run := state.runs.get(unit.assignment.job_id):
-                        run.finished_counts[unit.node] += 1
+                    run, node = state.runs.get(unit.assignment.job_id), state.view.nodes.get(unit.node)
+                    if run and node:
+                        run.costs.record_cell(unit.node, node.worker_count)
             if not entry.key.startswith((keys.HEARTBEATS, keys.PINS)):
                 state.scheduler_wakeup.set()
         for run in state.runs.values() if object_ids else ():
@@ -75,23 +76,40 @@ class Scheduler:
 
     async def _run_pass(self) -> None:
         state = self._state
-        self._builds.measure_speeds()
         await self._end_units()
         self._follow_membership()
         for run in list(state.runs.values()):
             await state.refresh_run(run)
+        self._measure_costs()
         for run in state.runs.values():
             dispatch_fills(state, run)
-            self._builds.dispatch_local_cells(run)
+            BuildDispatcher(state, run).dispatch_cells()
         self._dispatch_exports()
-        stragglers = self._builds.balance_nodes()
-        for unit in stragglers:
-            logger.info("Moving unit %s away from slow node %s", unit.id, unit.node)
+        await self._commit_assignments(
+            [unit for run in state.runs.values() for unit in self._move_stragglers(run)]
+        )
+
+    def _measure_costs(self) -> None:
+        state, now = self._state, time.monotonic()
+        for job_id, run in state.runs.items():
+            loads, names = NodeLoads(state, run), state.units.job_nodes.get(job_id, ())
+            run.costs.record_time(
+                now - self._measured_at, {name: loads.count_busy_workers(name) for name in names}
+            )
+        self._measured_at = now
+
+    def _move_stragglers(self, run: JobRun) -> list[ActiveUnit]:
+        """Assign the cells of slow nodes' units to idle nodes, and return those units."""
+        state, dispatcher = self._state, BuildDispatcher(self._state, run)
+        moves = dispatcher.find_stragglers()
+        for unit, name in moves:
+            logger.info("Moving unit %s from slow node %s to %s", unit.id, unit.node, name)
+            _UNITS_REVOKED.inc()
             self._release_unit(unit)
-            if run_of_unit := state.runs.get(unit.assignment.job_id):
-                await state.refresh_run(run_of_unit)
-                self._builds.reassign_unit(unit)
-        await self._commit_assignments(stragglers)
+            for group in list(run.dirty_groups):
+                run.refresh_group(group, state.view.objects, state.membership, state.units)
+            dispatcher.reassign_unit(unit, name)
+        return [unit for unit, _ in moves]
 
     async def _end_units(self) -> None:
         state = self._state

@@ -28,6 +28,17 @@ class Coverage(Record, frozen=True):
     covered_masks: bytes  # See `FillResult.covered_masks`.
 
 
+class TileCopy(Record, frozen=True):
+    """`/internal/tiles/copy`: send `node` some of the group's packs that it lacks.
+
+    The reply is a `bool`: whether to call again. Nothing is sent if `node` lacks more than `max_bytes`.
+    """
+
+    group_key: str
+    node: str
+    max_bytes: int
+
+
 class ModelCheck(Record, frozen=True):
     """`/internal/models/check`: load the model.
 

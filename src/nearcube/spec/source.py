@@ -98,3 +98,7 @@ class Source(_Settings, frozen=True):
     credential_origins: tuple[str, ...] = ()  # Receive the credentials of `auth`, like the origin of `url`.
     s3: S3Settings = S3Settings()
     definition: Definition | None = None
+    # Makes no second copy of tiles, which halves the network traffic and disk writes of a fill. Off because
+    # builds then wait for the slowest node, and a lost node's tiles are fetched again; turn it on if traffic
+    # between nodes is metered. See journal/tile-replication.md.
+    single_copy: bool = False

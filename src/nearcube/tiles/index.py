@@ -105,6 +105,10 @@ class TileIndex:
         rows = [(self._use_counter, *key) for key in keys]
         self._execute_many("UPDATE entries SET last_use = ? WHERE group_key = ? AND scene_key = ?", rows)
 
+    def mark_unused(self, keys: Iterable[EntryKey]) -> None:
+        """Make the entries of `keys` the least recently used."""
+        self._execute_many("UPDATE entries SET last_use = 0 WHERE group_key = ? AND scene_key = ?", keys)
+
     def delete_entries(self, keys: Iterable[EntryKey]) -> None:
         """Delete the entries of `keys`."""
         self._execute_many("DELETE FROM entries WHERE group_key = ? AND scene_key = ?", keys)

@@ -53,6 +53,7 @@ class Delivery(Record, frozen=True):
     packs: dict[PackName, int]  # Size by name.
     base_packs: frozenset[str]  # Stored packs that `receipts` also count on.
     receipts: dict[int, Receipt]  # By `hash_rule`.
+    is_spare: bool = False  # A new entry is then evicted first, until a build uses it.
 
 
 class EntryQuery(Record, frozen=True):

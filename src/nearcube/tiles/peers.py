@@ -1,7 +1,7 @@
 """The fetcher's batched calls to the catalog and to tile stores, its own node's included."""
 
 import asyncio
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import contextmanager
 from functools import cache, partial
 
@@ -30,9 +30,16 @@ _MIN_DELIVERY_BYTES_PER_SECOND = 1e6
 class TilePeers:
     """A call to a node that does not answer raises `UnavailableError`. Catalog reads wait out an outage."""
 
-    def __init__(self, settings: NodeSettings, catalog: Catalog, session: PeerSession) -> None:
+    def __init__(
+        self,
+        settings: NodeSettings,
+        catalog: Catalog,
+        session: PeerSession,
+        get_path: Callable[[str], str] | None = None,
+    ) -> None:
+        """`get_path` locates a pack to deliver, by default in the staging directory."""
         self._settings = settings
-        self._paths = TilePaths(settings.data_dir)
+        self._get_path = get_path or TilePaths(settings.data_dir).get_staged_path
         self._catalog = catalog
         self._session = session
         self._urls: dict[str, str] = {}
@@ -125,7 +132,7 @@ class TilePeers:
         """Yield the content of the staged packs `names`, in chunks that do not depend on file boundaries."""
         pieces, byte_count = [], 0
         for name in names:
-            with open(self._paths.get_staged_path(name), "rb", buffering=0) as file:
+            with open(self._get_path(name), "rb", buffering=0) as file:
                 while piece := file.read(_SEND_BYTES - byte_count):
                     pieces.append(piece)
                     byte_count += len(piece)

@@ -27,6 +27,7 @@ from nearcube.storage.threads import ThreadPool
 from nearcube.tiles import messages, queries
 from nearcube.tiles.deliveries import DeliveryReceiver
 from nearcube.tiles.fetcher_process import FetcherProcess
+from nearcube.tiles.replication import TileReplicator
 from nearcube.tiles.store import TileStore
 
 _THREADS = ThreadPool("tiles", 8)
@@ -48,6 +49,7 @@ class TileService:
         self._catalog = catalog
         self._peers = peers
         self._receiver = DeliveryReceiver(self._store, disk)
+        self._replicator = TileReplicator(settings, catalog, peers, self._store)
         self._fetcher = FetcherProcess(settings)
 
     @property
@@ -69,6 +71,7 @@ class TileService:
         application.router.add_post(messages.BLOCKS_PATH, self._send_blocks)
         application.router.add_post(messages.ENTRIES_PATH, self._send_entries)
         application.router.add_post(messages.DELIVERY_PATH, self._receiver.receive_batch)
+        self._replicator.add_routes(application)
 
     async def run(self) -> None:
         """Keep disk space reserved for the staged files of running fills. Cancel it to stop the service."""

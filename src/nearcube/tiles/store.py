@@ -89,6 +89,7 @@ class TileStore:
         statuses: list[DeliveryStatus] = []
         entries: dict[EntryKey, Entry] = {}
         moved_names: list[str] = []
+        spare_keys: list[EntryKey] = []
         added_bytes = 0
         with self._lock_index() as index:
             for delivery in deliveries:
@@ -98,6 +99,8 @@ class TileStore:
                     statuses.append("stale")
                     continue
                 moved_names += delivery.packs
+                if delivery.is_spare and not entry.packs:
+                    spare_keys.append(key)
                 receipts = {
                     rule_hash: receipt.merge(entry.receipts.get(rule_hash, Receipt()))
                     for rule_hash, receipt in delivery.receipts.items()
@@ -111,6 +114,8 @@ class TileStore:
                 delete_files(map(self.paths.get_pack_path, moved_names))
                 raise
             self.size_bytes += added_bytes
+            if spare_keys:
+                index.mark_unused(spare_keys)
         return statuses
 
     @contextmanager

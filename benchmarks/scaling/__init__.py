@@ -1,0 +1,1 @@
+"""Benchmarks of clusters that already run, against a simulated archive that already runs."""
