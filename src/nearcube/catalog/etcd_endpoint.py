@@ -128,7 +128,7 @@ class EtcdEndpoint:
 
     async def probe_quorum(self, timeout: float) -> tuple[Any, bool]:
         """Return the header of a linearizable read, and whether the generation accepts clients."""
-        response = await self.read_keys([SERVING_KEY], timeout)
+        response = await self._read_serving_key(timeout)
         values = [pair.value for pair in response.responses[0].response_range.kvs]
         generation = get_generation(response.header.raft_term)
         return response.header, generation == 0 or values == [b"%d" % generation]
