@@ -41,7 +41,7 @@ def erase_directories(directories):
 
 def flip_bit(path, generator):
     """Flip a bit in a nonzero byte of `path`, which avoids preallocated space. Return the offset or None."""
-    with suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
+    with suppress(OSError), path.open("r+b", buffering=0) as file:
         offsets = np.flatnonzero(np.frombuffer(file.read(8 << 20), np.uint8))
         if len(offsets) and (data := os.pread(file.fileno(), 1, offset := int(generator.choice(offsets)))):
             os.pwrite(file.fileno(), bytes([data[0] ^ 1 << generator.randrange(8)]), offset)
@@ -295,3 +295,5 @@ class FaultInjector:
             with self._history.record_operation("fault", name="archive_replace", role="crash") as replacement:
                 replacement["is_effective"] = self._workload.archive.replace_fetched_granule()
         return is_killed
+
+    inject_member_failpoint = inject_failpoint
