@@ -133,8 +133,10 @@ class Store:
         recipe = self.create_recipe(CHECKED_BANDS, **settings)
         actual = rasters.read_stored_values(path)
         expected = compute_reference(recipe, (read_source(source.scene) for source in sources), cell)
+        # Bilinear ties round either way in float32, and an even-count median then rounds again.
+        tolerance = 2 * (recipe.read_rule.resampling == "bilinear")
         for name, values in expected.items():
-            np.testing.assert_allclose(actual[name], values, 0, recipe.read_rule.resampling == "bilinear")
+            np.testing.assert_allclose(actual[name], values, 0, tolerance)
 
     def count_needed_bytes(self, recipe, cell, sources):
         """Return the encoded and decoded size of the blocks that `cell` reads."""
@@ -228,7 +230,7 @@ def run_case(name, store, bandwidths, is_checked=True):
 
 
 def create_store(seed, directory, is_small):
-    """Return nine cells of 600 x 550 px with 24 dates, or 25 of 30 x 27 px with 18 months at a tile corner."""
+    """Return nine cells of 600 x 550 px with 24 dates, or 25 of 30 x 27 px with 18 months."""
     if not is_small:
         return Store(create_pixel_workload(seed, side=3, date_count=24), directory / f"full-{seed}", 9)
     workload = create_reference_workload(seed, directory, scale=20, cell_count=25)

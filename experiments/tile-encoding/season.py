@@ -4,8 +4,8 @@ ingest: COGs become packs at first use, and are dropped.
 cache:  COGs are kept, and also become packs at their second use.
 none:   COGs are kept, and each job inflates their blocks once for the whole group of cells.
 
-The builder reads only packs, so reading a COG is modelled as inflating it, and its pixels are compared with the
-pack's once. The builds, which are the same for every store, are timed apart.
+The builder reads only packs, so reading a COG is modelled as inflating it. The builds, which are the same for
+every store, are timed apart.
 """
 
 import collections

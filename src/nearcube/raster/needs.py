@@ -15,13 +15,13 @@ from nearcube.raster.job_lists import create_jobs
 from nearcube.raster.kernels.jobs import run_jobs
 from nearcube.raster.kernels.tables import NODATA, SOURCE, SUCCEEDED
 from nearcube.raster.kernels.windows import flag_job_blocks
-from nearcube.raster.layer_records import create_layer_record
+from nearcube.raster.layer_records import LayerTable
 from nearcube.raster.pack_blocks import Blocks, Layer, accumulate_sizes
 from nearcube.raster.pixel_maps import get_source_grid
 from nearcube.raster.sampling import CellSampler
-from nearcube.raster.workspace import KernelRecord, get_buffer
+from nearcube.raster.workspace import KernelRecord, get_address, get_buffer
 from nearcube.spec.cells import Cell, GeoBox
-from nearcube.spec.recipe import ReadRule
+from nearcube.spec.recipe import MaskRule, ReadRule
 from nearcube.spec.scenes import Granule
 
 _PLANE_SLACK = 512
@@ -89,9 +89,11 @@ class GroupNeeds:
         """Classify the scene's mask `granule`, and restrict the bands' needs to its clear pixels."""
         sampling = self._get_sampling(blocks.layer, True)
         source = KernelRecord(SOURCE, data_address=blocks.data)
-        layer = create_layer_record(granule, [(source.address, blocks)], self._rule.mask)
+        part = source.address, get_address(blocks.ids), get_address(blocks.offsets), len(blocks.ids)
+        table = LayerTable(1, 1)
         jobs = sampling.jobs.copy()
-        jobs["layer"], jobs["owner"] = layer.address, NODATA
+        jobs["layer"] = table.add_mask(granule, blocks.layer, [part], self._rule.mask or MaskRule())
+        jobs["owner"] = NODATA
         states = np.full((1, sampling.pixel_count + _PLANE_SLACK), NODATA, np.int16)
         flags = np.empty(len(sampling.flag_cells), np.uint8)
         flag_job_blocks(jobs, states, flags)

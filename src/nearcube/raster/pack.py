@@ -3,6 +3,8 @@
 import os
 import struct
 from collections.abc import Iterable, Mapping
+from functools import cached_property
+from itertools import accumulate
 
 import numpy as np
 import xxhash
@@ -16,6 +18,7 @@ from nearcube.spec.scenes import Scene
 FORMAT_VERSION = 1
 PREFIX = struct.Struct("<8sIIQ")  # Magic number, format version, index size, index checksum.
 _MAGIC = b"NEARPACK"
+_HEAD_BYTES = 16 << 10  # The first read, which holds the whole index of a small pack.
 
 
 class _Index(Record, frozen=True):
@@ -54,7 +57,8 @@ class Pack:
         self._data = memoryview(source) if isinstance(source, bytes | memoryview) else None
         self.path = "" if isinstance(source, bytes | memoryview) else os.fspath(source)
         self.size = os.stat(self.path).st_size if self._data is None else len(self._data)
-        self.prefix = bytes(self._read_ranges([(0, PREFIX.size)])[0])
+        (head,) = self._read_ranges([(0, max(min(self.size, _HEAD_BYTES), PREFIX.size))])
+        self.prefix = bytes(head[: PREFIX.size])
         magic, version, index_size, checksum = PREFIX.unpack(self.prefix)
         if magic != _MAGIC or PREFIX.size + index_size > self.size:
             raise CorruptPackError(self.path, "invalid magic number or index size")
@@ -62,7 +66,9 @@ class Pack:
             raise CorruptPackError(
                 self.path, f"it has format version {version}, but this release reads {FORMAT_VERSION}"
             )
-        (index_data,) = self._read_ranges([(PREFIX.size, PREFIX.size + index_size)])
+        index_data = head[PREFIX.size : PREFIX.size + index_size]
+        if len(index_data) < index_size:
+            (index_data,) = self._read_ranges([(PREFIX.size, PREFIX.size + index_size)])
         if xxhash.xxh3_64_intdigest(index_data) != checksum:
             raise CorruptPackError(self.path, "checksum mismatch in the index")
         index = decode(index_data, _Index)
@@ -72,12 +78,23 @@ class Pack:
         if offsets[-1] != self.size:
             raise CorruptPackError(self.path, f"the size is {self.size} bytes, expected {offsets[-1]}")
         self.attachments = index.attachments
-        self.layers: dict[LayerKey, BlockIndex] = {}
-        start = 0
-        for layer, block_count in zip(index.layers, index.block_counts, strict=True):
-            end = start + block_count
-            self.layers[layer.key] = BlockIndex(layer, ids[start:end], offsets[start : end + 1])
-            start = end
+        self.block_ids, self.block_offsets = ids, offsets
+        starts = accumulate(index.block_counts, initial=0)
+        # Each layer, its first position in `block_ids` and `block_offsets`, and its block count.
+        self.layer_spans = {
+            (span[0].granule_id, span[0].band_index): span
+            for span in zip(index.layers, starts, index.block_counts, strict=False)
+        }
+
+    @cached_property
+    def layers(self) -> dict[LayerKey, BlockIndex]:
+        """The blocks of each layer."""
+        return {
+            key: BlockIndex(
+                layer, self.block_ids[start : start + count], self.block_offsets[start : start + count + 1]
+            )
+            for key, (layer, start, count) in self.layer_spans.items()
+        }
 
     def read_blocks(self, key: LayerKey, ids: ArrayLike | None = None) -> Blocks:
         """Read and verify those of the blocks `ids` (by default all) that the layer `key` has."""

@@ -4,20 +4,21 @@ import errno
 import os
 import threading
 from collections.abc import Mapping, Sequence
+from functools import lru_cache
 
 import numpy as np
 
 from nearcube.raster.caches import SizedCache
 from nearcube.raster.errors import CorruptPackError
 from nearcube.raster.kernels.tables import SOURCE
-from nearcube.raster.layer_records import create_layer_record
+from nearcube.raster.layer_records import LayerTable, Part
 from nearcube.raster.pack import PREFIX, Pack, get_offset_applied
-from nearcube.raster.pack_blocks import LayerKey
+from nearcube.raster.pack_blocks import Layer
 from nearcube.raster.pixel_maps import SourceGrid, get_source_grid
 from nearcube.raster.variables import STORED_UNITS
-from nearcube.raster.workspace import KernelRecord, get_address
+from nearcube.raster.workspace import get_address
 from nearcube.spec.recipe import Recipe
-from nearcube.spec.scenes import Scene
+from nearcube.spec.scenes import Granule, Scene
 
 PackPath = str | os.PathLike[str]
 MASK = -1  # Index of the mask among a scene's layers, after the bands.
@@ -36,41 +37,64 @@ class SceneLayers:
         self.descriptors = self._sources["descriptor"]
         self._granules = (*scene.bands, scene.mask if recipe.read_rule.mask else None)
 
-        block_sizes: dict[LayerKey, int] = {}
-        for pack in self._packs:
-            for key, blocks in pack.layers.items():
-                if block_sizes.setdefault(key, blocks.layer.block_size) != blocks.layer.block_size:
-                    raise CorruptPackError(pack.path, f"another pack has {key} with another block size")
+        self._table = LayerTable(len(self._granules), len(paths))
+        sources_address = get_address(self._sources)
+        self._pack_addresses = [
+            (
+                pack,
+                sources_address + index * SOURCE.itemsize,
+                get_address(pack.block_ids),
+                get_address(pack.block_offsets),
+            )
+            for index, pack in enumerate(self._packs)
+        ]
+
         attachments = {name: data for pack in self._packs for name, data in pack.attachments.items()}
         offset_applied = get_offset_applied(scene, attachments) if scene.offset_evidence else False
-        source_addresses = range(get_address(self._sources), 2**63 - 1, SOURCE.itemsize)
-        unit = STORED_UNITS[recipe.dtype]
-        self._records: list[KernelRecord | None] = []
-        grids: list[SourceGrid | None] = []
-        for index, granule in enumerate(self._granules):
-            key = (granule.id, granule.band_index) if granule else ("", 0)
-            packs = zip(source_addresses, self._packs, strict=False)
-            parts = [(address, pack.layers[key]) for address, pack in packs if key in pack.layers]
-            record = None
-            if granule and parts and index == len(scene.bands):
-                record = create_layer_record(granule, parts, recipe.read_rule.mask)
-            elif granule and parts and offset_applied is not None:
-                factors = granule.scale, 0.0 if offset_applied else granule.offset
-                # Rounding removes the binary representation error of decimal factors such as 0.0001.
-                gain, bias = (float(f"{factor * unit:.12g}") for factor in factors)
-                record = create_layer_record(granule, parts, None, gain, bias)
-            self._records.append(record)
-            grids.append(get_source_grid(parts[0][1].layer) if record else None)
+        addresses = [0] * len(self._granules)
+        grids: list[SourceGrid | None] = [None] * len(self._granules)
+        for index, granule in enumerate(scene.bands if offset_applied is not None else ()):
+            layer, parts = self._find_parts(granule)
+            if layer:
+                factors = _scale_factors(
+                    granule.scale, 0.0 if offset_applied else granule.offset, recipe.dtype
+                )
+                addresses[index] = self._table.add_band(granule, layer, parts, *factors)
+                grids[index] = get_source_grid(layer)
+        if scene.mask and recipe.read_rule.mask:
+            layer, parts = self._find_parts(scene.mask)
+            if layer:
+                addresses[MASK] = self._table.add_mask(scene.mask, layer, parts, recipe.read_rule.mask)
+                grids[MASK] = get_source_grid(layer)
         self.grids = tuple(grids)
-        self.addresses = np.array([record.address if record else 0 for record in self._records])
-        block_count = sum(len(index.ids) for pack in self._packs for index in pack.layers.values())
-        self.byte_count = 12 * block_count + 3000 * len(grids) + sum(map(len, attachments.values()))
+        self.addresses = np.array(addresses)
+        index_bytes = sum(12 * len(pack.block_ids) + 1000 * len(pack.layer_spans) for pack in self._packs)
+        self.byte_count = 4096 + index_bytes + sum(map(len, attachments.values()))
 
     def list_pack_paths(self, layer_index: int) -> list[str]:
         """Return the path of each part of a layer."""
         granule = self._granules[layer_index]
         key = granule and (granule.id, granule.band_index)
-        return [pack.path for pack in self._packs if key in pack.layers]
+        return [pack.path for pack in self._packs if key in pack.layer_spans]
+
+    def _find_parts(self, granule: Granule) -> tuple[Layer | None, list[Part]]:
+        key = granule.id, granule.band_index
+        layer: Layer | None = None
+        parts = []
+        for pack, source, ids, offsets in self._pack_addresses:
+            if span := pack.layer_spans.get(key):
+                if layer and layer.block_size != span[0].block_size:
+                    raise CorruptPackError(pack.path, f"another pack has {key} with another block size")
+                layer, start, block_count = span
+                parts.append((source, ids + 4 * start, offsets + 8 * start, block_count))
+        return layer, parts
+
+
+@lru_cache(maxsize=256)
+def _scale_factors(scale: float, offset: float, dtype: str) -> tuple[float, float]:
+    """Convert to stored units. Rounding removes the binary representation error of factors such as 0.0001."""
+    gain, bias = (float(f"{factor * STORED_UNITS[dtype]:.12g}") for factor in (scale, offset))
+    return gain, bias
 
 
 _cache: SizedCache[object, SceneLayers] = SizedCache(64 << 20)

@@ -8,7 +8,6 @@ from dataclasses import dataclass
 from functools import lru_cache
 from itertools import accumulate, pairwise
 
-import blake3
 import numpy as np
 import xxhash
 
@@ -16,7 +15,7 @@ from nearcube.raster.variables import CLEAR_COUNT, Variable
 from nearcube.spec.cells import Cell
 from nearcube.spec.encoding import Record, digest_value, encode
 from nearcube.spec.recipe import Composite, Recipe
-from nearcube.spec.scenes import Granule, Scene, compute_solar_day
+from nearcube.spec.scenes import Scene, compute_solar_day
 from nearcube.spec.stamps import ALGORITHM_VERSION
 
 _EPOCH = datetime.date(1970, 1, 1)
@@ -109,9 +108,9 @@ def compute_digests(
 @lru_cache(maxsize=2048)
 def _digest_granules(scene: Scene) -> bytes:
     evidence_ids = [granule.id for granule in scene.offset_evidence]
-
-    def digest_granule(granule: Granule | None) -> bytes:
-        version = granule and (granule.id, granule.band_index, granule.scale, granule.offset, granule.nodata)
-        return blake3.blake3(encode((version, evidence_ids))).digest(_DIGEST_BYTES)
-
-    return b"".join(map(digest_granule, (scene.mask, *scene.bands)))
+    versions = [
+        granule
+        and (granule.id, granule.band_index, granule.scale, granule.offset, granule.nodata, evidence_ids)
+        for granule in (scene.mask, *scene.bands)
+    ]
+    return b"".join(map(xxhash.xxh3_128_digest, map(encode, versions)))
