@@ -6,31 +6,19 @@ Run from the repository's root: python -m experiments.exports.compare_syncs
 import shutil
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import xarray
 
 from benchmarks import harness, workloads
 from nearcube.client import download_directory
-from nearcube.service.files import sync_directory
 from nearcube.simulator.archive import start_archive
 
-
-def sync_each_file(directories):
-    def sync_tree(directory):
-        for path in [*directory.rglob("*"), directory]:
-            sync_directory(path)
-
-    with ThreadPoolExecutor(16) as executor:
-        list(executor.map(sync_tree, directories))
-
-
-METHODS = {"syncfs": download_directory.sync_trees, "fsync": sync_each_file, "none": lambda directories: None}
+FSYNC_LIMITS = {"default": download_directory.MAX_FSYNC_COUNT, "syncfs": 0, "fsync": 10**9}
 
 
 def compare_methods(job, directory):
     cell_id = job.list_cells()[0].cell_id
-    for name, download_directory.sync_trees in METHODS.items():
+    for name, download_directory.MAX_FSYNC_COUNT in FSYNC_LIMITS.items():
         start_time = time.perf_counter()
         summary = job.download(directory / "cells", progress=False)
         print(f"{name}: {time.perf_counter() - start_time:.2f} s, {summary.byte_count} B")

@@ -1,6 +1,5 @@
 """`nearcube store`: imagery that is kept on the nodes."""
 
-import os
 from contextlib import closing
 from pathlib import Path
 from typing import Annotated
@@ -22,8 +21,6 @@ def import_path(
     as_json: JsonOption = False,
 ) -> None:
     """Upload local imagery. Its assets take precedence over those of the source's archive."""
-    # Importing NumPy otherwise starts a spinning thread for each core.
-    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     from nearcube.client.connection import Connection
     from nearcube.client.imports import import_imagery
     from nearcube.client.progress import ProgressLine, format_bytes

@@ -6,18 +6,24 @@ import filecmp
 import os
 import shutil
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
+from itertools import chain, islice
 from pathlib import Path
 
 import msgspec
 
 from nearcube.errors import ConflictError, NearcubeError
+from nearcube.service.files import sync_directory
 from nearcube.spec.encoding import Record
 from nearcube.spec.results import Manifest
 
 RECEIPT_NAME = ".nearcube.json"
 RECEIPT_VERSION = 1
+# One syncfs is cheaper than more fsync calls than this, but it also waits for other programs' writes.
+MAX_FSYNC_COUNT = 200
+_FSYNC_THREAD_COUNT = 16
 _STAGING_NAME = ".nearcube-staging"
 _STAGED_SUFFIX = ".partial"  # So that not even a recursive search for cube.zarr finds an incomplete one.
 
@@ -125,13 +131,22 @@ def publish_cells(cells: list[StagedCell]) -> None:
 
 
 def sync_trees(directories: list[Path]) -> None:
-    """Make the contents of `directories` durable with one call for their common file system."""
+    """Make the contents of `directories`, which are on one file system, durable."""
+    entries = chain(directories, *(directory.rglob("*") for directory in directories))
+    paths = list(islice(entries, MAX_FSYNC_COUNT + 1))
+    if len(paths) > MAX_FSYNC_COUNT:
+        return _sync_file_system(directories[0])
+    with ThreadPoolExecutor(_FSYNC_THREAD_COUNT) as executor:
+        list(executor.map(sync_directory, paths))  # fsync by path, which works for files too.
+
+
+def _sync_file_system(directory: Path) -> None:
     library = ctypes.CDLL(None, use_errno=True)
     if not hasattr(library, "syncfs"):  # Only Linux has it.
         return os.sync()
-    with _open_directory(directories[0]) as descriptor:
+    with _open_directory(directory) as descriptor:
         if library.syncfs(descriptor):
-            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), str(directories[0]))
+            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), str(directory))
 
 
 @contextmanager
