@@ -33,7 +33,7 @@ def create_parser(description):
     parser.add_argument("--archive-control", default="http://127.0.0.1:8790", help="its loopback URL")
     parser.add_argument("--seed", type=int, default=0, help="seed of the region and of every choice")
     parser.add_argument("--days", type=int, default=547, help="length of the date range")
-    parser.add_argument("--connections-per-node", type=int, default=2, help="for filling the tile stores")
+    parser.add_argument("--connections-per-node", type=int, default=4, help="for filling the tile stores")
     parser.add_argument("--checked-cells", type=int, default=2, help="cells of a job that the oracle checks")
     parser.add_argument("--single-copy", action="store_true", help="make no second copy of tiles")
     parser.set_defaults(cores=os.cpu_count(), directory=tempfile.gettempdir())

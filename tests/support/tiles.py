@@ -169,7 +169,7 @@ class TileNode:
         reply = await self.session.call(
             self.settings.url, "/internal/tiles/coverage", query, dict[str, Coverage]
         )
-        return int.from_bytes(reply[group_key].stored_masks, "little")
+        return int.from_bytes(reply[group_key].stored_masks, "little") if reply else 0
 
     async def list_pack_paths(self, scene, group_key=None):
         query = [InventoryQuery(scene.key, frozenset(), group_key)]

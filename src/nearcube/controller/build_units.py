@@ -30,4 +30,6 @@ def create_build_unit(
         boot_id = state.membership.up_nodes[node].boot_id
         assignment = Assignment(run.job_id, run.user, boot_id, tuple(claims), work)
         state.units.create_unit(node, assignment, state.membership.clock)
+        if node != tile_node and assigned_mask & group.unbuilt_mask:
+            state.group_holders[group.plan.key].add(node)
         run.totals["cells_moved"] += len(final_ids) * (node != tile_node)

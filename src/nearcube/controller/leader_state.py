@@ -77,6 +77,8 @@ class LeaderState:
     units: UnitTable = field(default_factory=UnitTable)
     # By node: the keys of the scenes of which it may hold tiles. Cleared when no job is live.
     held_scenes: defaultdict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
+    # By the key of each group that this leader has looked for: the nodes that may hold tiles of it.
+    group_holders: defaultdict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
     # Placed groups whose tiles have no second copy, with their job's id.
     uncopied_groups: dict[GroupRun, str] = field(default_factory=dict)
     roots: RootGuard = field(default_factory=RootGuard)

@@ -1,4 +1,4 @@
-"""Finds the tiles that nodes hold, in two bulk calls to each, and places cell groups on nodes."""
+"""Finds the tiles that nodes hold, in bulk calls, and places cell groups on nodes."""
 
 from collections import Counter, defaultdict
 from collections.abc import Sequence
@@ -16,28 +16,63 @@ _SCENES_PER_SECOND = 1000
 
 
 async def take_inventory(state: LeaderState, run: JobRun, groups: Sequence[GroupRun]) -> Inventory:
-    """Ask every node what it holds of `groups`, and add the holders of their scenes to `state`."""
-    scenes = run.plan.scenes
-    by_key = {group.plan.key: group for group in groups}
+    """Return what the nodes hold of `groups`, and add the holders of the scenes to fill to `state`.
+
+    Every node is asked only about groups that their known holders cannot build, so a resident job neither
+    waits for an unrelated slow node nor costs more on a larger cluster.
+    """
+    inventory: Inventory = defaultdict(dict)
+    await _read_coverage(state, run, groups, inventory)
+    nodes = state.get_eligible_nodes(run)
+    incomplete = [
+        group
+        for group in groups
+        if all(
+            name not in nodes or group.unbuilt_mask & ~group.tiles.find_complete_cells(coverage)
+            for name, coverage in inventory[group.plan.key].items()
+        )
+    ]
+    if incomplete:
+        await _find_holders(state, run, incomplete)
+        await _read_coverage(state, run, incomplete, inventory)
+    return inventory
+
+
+def _compute_timeout(run: JobRun) -> float:
+    return _BASE_TIMEOUT + len(run.plan.scenes) / _SCENES_PER_SECOND
+
+
+async def _find_holders(state: LeaderState, run: JobRun, groups: Sequence[GroupRun]) -> None:
     scene_indices = np.unique(np.concatenate([group.tiles.scene_indices for group in groups])).tolist()
-    timeout = _BASE_TIMEOUT + len(scene_indices) / _SCENES_PER_SECOND
-    query = Holdings(list(by_key), [scenes[index].key for index in scene_indices])
+    query = Holdings([group.plan.key for group in groups], [run.plan.scenes[i].key for i in scene_indices])
+    queries = dict.fromkeys(state.membership.up_nodes, query)
     holdings = await state.nodes.call_nodes(
-        "/internal/tiles/holdings", dict.fromkeys(state.membership.up_nodes, query), Holdings, timeout
+        "/internal/tiles/holdings", queries, Holdings, _compute_timeout(run)
     )
-    queries = {}
     for name, held in holdings.items():
         state.held_scenes[name].update(held.scene_keys)
-        if held.group_keys:
-            indices = {key: by_key[key].tiles.scene_indices.tolist() for key in held.group_keys}
-            packed = {index: scenes[index].packed for index in set().union(*indices.values())}
-            queries[name] = CoverageQuery(run.plan.template.recipe.read_rule, packed, indices)
-    replies = await state.nodes.call_nodes("/internal/tiles/coverage", queries, dict[str, Coverage], timeout)
-    inventory: Inventory = defaultdict(dict)
-    for name, coverages in replies.items():
+        for key in held.group_keys:
+            state.group_holders[key].add(name)
+
+
+async def _read_coverage(
+    state: LeaderState, run: JobRun, groups: Sequence[GroupRun], inventory: Inventory
+) -> None:
+    """Add the coverage of `groups` on those of their known holders that `inventory` lacks."""
+    read_rule = run.plan.template.recipe.read_rule
+    queries: defaultdict[str, CoverageQuery] = defaultdict(lambda: CoverageQuery(read_rule, {}, {}))
+    for group in groups:
+        key, indices = group.plan.key, group.tiles.scene_indices.tolist()
+        for name in state.group_holders[key] - inventory[key].keys():
+            if name in state.membership.up_nodes:
+                queries[name].groups[key] = indices
+                queries[name].scenes.update((index, run.plan.scenes[index].packed) for index in indices)
+    path, timeout = "/internal/tiles/coverage", _compute_timeout(run)
+    for name, coverages in (
+        await state.nodes.call_nodes(path, queries, dict[str, Coverage], timeout)
+    ).items():
         for key, coverage in coverages.items():
             inventory[key][name] = coverage
-    return inventory
 
 
 def place_groups(state: LeaderState, run: JobRun, groups: Sequence[GroupRun], inventory: Inventory) -> None:
@@ -76,6 +111,7 @@ def place_groups(state: LeaderState, run: JobRun, groups: Sequence[GroupRun], in
     for group in sorted(groups, key=lambda item: (not candidates[item], -item.unbuilt_mask.bit_count())):
         name = min(candidates[group] or nodes, key=rank_node)
         loads[name] += group.unbuilt_mask.bit_count()
+        state.group_holders[group.plan.key].add(name)
         group.tiles.assign_node(name, inventory[group.plan.key].get(name))
         group.tile_replicas = {
             other: cell_mask

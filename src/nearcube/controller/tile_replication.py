@@ -79,6 +79,7 @@ class TileReplication:
         target = min(names, key=rank_node)
         self._pair_counts[frozenset((source, target))] += target != self._targets.get(key)
         self._targets[key] = target
+        self._state.group_holders[key].add(target)
         self._incoming_bytes[target] += group.tile_bytes
         return _Copy(key, target, group.tile_bytes, membership.clock + _MAX_DELAY)
 

@@ -14,7 +14,7 @@ class Holdings(Record, frozen=True):
 
 
 class CoverageQuery(Record, frozen=True):
-    """`/internal/tiles/coverage`. The reply is `dict[str, Coverage]` by group key."""
+    """`/internal/tiles/coverage`. The reply is `dict[str, Coverage]` for the groups that have a pack."""
 
     read_rule: ReadRule
     scenes: dict[int, bytes]  # Packed scenes by index.

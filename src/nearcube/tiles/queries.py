@@ -38,7 +38,8 @@ def compute_coverage(store: TileStore, query: CoverageQuery) -> dict[str, Covera
         scenes[index] = scene.key, hash_rule(query.read_rule, scene), list_input_hashes(scene)
     coverages = {}
     for group_key, scene_indices in query.groups.items():
-        entries = store.find_by_group(group_key)
+        if not (entries := store.find_by_group(group_key)):
+            continue
         stored_masks, covered_masks = np.zeros((2, len(scene_indices)), "<u8")
         for position, index in enumerate(scene_indices):
             scene_key, rule_hash, input_hashes = scenes[index]
