@@ -47,7 +47,7 @@ deliberate wait for an election. Some joins take almost exactly 6.7 s. That matc
 learner's first proposal is probably lost or hidden in a snapshot; this was not confirmed. Verification could
 overlap the first join. It does not, because the joiner would then copy damage.
 
-44 seeded schedules of eight overlapping faults (kill, pause, partition, one old or empty disk; three and five
+52 seeded schedules of eight overlapping faults (kill, pause, partition, one old or empty disk; three and five
 members) lost no write, and a watch that was never restarted matched the stored history in each.
 
 ## Failover in the client
