@@ -17,14 +17,14 @@ from nearcube.catalog.interface import Entry
 from nearcube.controller import planner
 from nearcube.controller.job_run import JobRun
 from nearcube.controller.leader_state import LeaderState
-from nearcube.controller.membership import Membership
+from nearcube.controller.membership import CONTROLLER_HEARTBEAT_INTERVAL, Membership
 from nearcube.controller.placement import place_groups
 from nearcube.controller.scheduler import Scheduler
 from nearcube.controller.view import CatalogView
 from nearcube.spec.encoding import encode
 from nearcube.spec.grid import compute_footprints, select_groups
 from nearcube.spec.node_calls import Coverage
-from nearcube.spec.records import Heartbeat, JobRecord, NodeRecord, ObjectRecord
+from nearcube.spec.records import ControllerRecord, Heartbeat, JobRecord, NodeRecord, ObjectRecord
 from nearcube.spec.request import parse_request
 from nearcube.spec.results import JobStatus
 from nearcube.spec.scenes import Granule, Scene
@@ -105,6 +105,15 @@ class SimulatedCluster:
         self._view._apply_entries(
             [Entry(key, value or b"", revision, value is None) for key, value in writes.items()]
         )
+
+    def silence_nodes(self, names, seconds):
+        """Advance the membership clock by `seconds`, without heartbeats of the nodes `names`."""
+        heartbeats = {
+            keys.HEARTBEATS + name: encode(self._view.heartbeats[name])
+            for name in self.nodes.keys() - set(names)
+        }
+        for _ in range(round(seconds / CONTROLLER_HEARTBEAT_INTERVAL)):
+            self.write_keys({keys.CONTROLLERS: encode(ControllerRecord("", "", 0))} | heartbeats)
 
     async def commit_batches(self, writes):
         self.write_keys(writes)

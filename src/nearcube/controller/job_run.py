@@ -66,6 +66,7 @@ class JobRun:
         self.request = job.request
         self.is_prefetch = job.status.kind == "prefetch"
         self.is_loaded = False  # Whether every group has been refreshed once.
+        self._is_resumed = job.plan is not None  # An earlier leader may have shown any saved cell as done.
         self.plan = plan
         times = np.array([scene.time for scene in plan.scenes], np.float64)
         self.groups = [
@@ -175,17 +176,19 @@ class JobRun:
         counts: Counter[str] = Counter()
         queued: Counter[str] = Counter()
         replicas: Counter[str] = Counter()
+        shown_mask = -1 if self._is_resumed else group.done_mask
         group.done_mask = group.unbuilt_mask = group.running_mask = 0
         for planned, records in self._read_saved_records(group, objects, membership):
             bit = 1 << planned.cell.index
             for record in records:
                 counts[f"{record.kind}_{'built' if record.job_id == self.job_id else 'reused'}"] += 1
             holders = [[name for name in record.nodes if name in membership.up_nodes] for record in records]
-            if planned.cell.index in group.failures or not all(holders):
-                continue  # An artifact whose nodes are all down is neither reusable nor lost yet.
-            if len(records) == len(planned.artifact_ids):
-                group.done_mask |= bit
+            if planned.cell.index in group.failures:
                 continue
+            if len(records) == len(planned.artifact_ids) and (all(holders) or shown_mask & bit):
+                group.done_mask |= bit
+            if group.done_mask & bit or not all(holders):
+                continue  # An artifact whose nodes are all down is neither reusable nor lost yet.
             has_cube = bool(records) and records[0].kind == "cube"
             if not has_cube:
                 group.unbuilt_mask |= bit

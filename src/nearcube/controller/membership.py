@@ -14,6 +14,8 @@ from nearcube.spec.settings import ControllerSettings
 CONTROLLER_HEARTBEAT_INTERVAL = 0.5
 _ERRORS_BEFORE_SUSPENSION = 3
 _SUSPENSION_SECONDS = 20.0
+# Repair only adds a copy, but a rebuild replaces a saved answer, so it waits this many loss timeouts.
+_REBUILD_LOSS_TIMEOUTS = 6
 
 
 class Membership:
@@ -28,6 +30,7 @@ class Membership:
         self._view = view
         self._settings = settings
         self._heartbeat_times: dict[str, float] = {}  # By catalog key.
+        self.awaited_nodes: set[str] = set()  # Their objects are not rebuilt yet.
         self._error_counts: Counter[str] = Counter()
         self._error_times: dict[str, float] = {}
         self._suspended_until: dict[str, float] = {}
@@ -53,8 +56,8 @@ class Membership:
         return name not in self.up_nodes and name not in self.down_nodes
 
     def is_object_lost(self, item: IndexedObject) -> bool:
-        """Return whether every node that holds `item` is lost."""
-        return all(map(self.is_lost, item.record.nodes))
+        """Return whether every node that holds `item` is removed, or silent for too long to wait for."""
+        return self.awaited_nodes.isdisjoint(item.record.nodes)
 
     def is_running(self, name: str, boot_id: str) -> bool:
         """Return whether node `name` is up and has not restarted since `boot_id`."""
@@ -107,7 +110,7 @@ class Membership:
             self._classify_nodes()
 
     def _classify_nodes(self) -> None:
-        self.up_nodes, self.down_nodes = {}, set()
+        self.up_nodes, self.down_nodes, self.awaited_nodes = {}, set(), set()
         for name, node in self._view.nodes.items():
             heartbeat = self._view.heartbeats.get(name)
             last_time = self._heartbeat_times.get(keys.HEARTBEATS + name)
@@ -117,6 +120,8 @@ class Membership:
                 self.up_nodes[name] = node
             elif silence < self._settings.node_loss_timeout:
                 self.down_nodes.add(name)
+            if name in self.up_nodes or silence < _REBUILD_LOSS_TIMEOUTS * self._settings.node_loss_timeout:
+                self.awaited_nodes.add(name)
         eligible = {name: node for name, node in self.up_nodes.items() if name not in self._view.drains}
         self.schedulable_nodes = {
             name: node for name, node in eligible.items() if self._suspended_until.get(name, 0) <= self.clock

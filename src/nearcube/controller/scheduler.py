@@ -36,7 +36,7 @@ class Scheduler:
         self._state = state
         self._measured_at = time.monotonic()
         self._boot_ids: dict[str, str] = {}  # Of the schedulable nodes at the last pass.
-        self._liveness: tuple[set[str], set[str]] = (set(), set())
+        self._liveness: tuple[set[str], ...] = ()
         for name, value in state.view.units.items():
             node, _, unit_id = name.rpartition("/")
             state.units.add_unit(ActiveUnit(unit_id, node, decode(value, Assignment), uncollected_since=None))
@@ -180,7 +180,7 @@ class Scheduler:
         """Move groups off nodes that left or restarted, and look for tiles on nodes that returned."""
         membership = self._state.membership
         boot_ids = {name: node.boot_id for name, node in membership.schedulable_nodes.items()}
-        liveness = set(membership.up_nodes), membership.down_nodes
+        liveness = set(membership.up_nodes), membership.awaited_nodes
         if boot_ids == self._boot_ids and liveness == self._liveness:
             return
         departed = {name for name, _ in self._boot_ids.items() - boot_ids.items()}

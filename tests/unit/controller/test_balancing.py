@@ -110,3 +110,18 @@ async def test_new_groups_are_placed_in_proportion_to_workers(tmp_path):
     run = await cluster.add_job(["a"] + [""] * 7, CUBE_SECONDS)
     assert run.groups[0].tiles.node == "a"
     assert sorted(group.tiles.node for group in run.groups) == ["a"] * 2 + ["b"] * 6
+
+
+async def test_done_cells_stay_done_until_their_holders_are_given_up(create_cluster):
+    cluster = create_cluster(1, 1)
+    run = await cluster.add_job(["a"], CUBE_SECONDS)
+    await cluster.run_jobs()
+    cluster.silence_nodes("a", 120)
+    later_run = await cluster.add_job(["b"], CUBE_SECONDS)
+    run.dirty_groups.update(run.groups)
+    await cluster.state.refresh_run(run)
+    assert run.counts["done"] == GROUP_CELL_COUNT
+    assert not later_run.groups[0].done_mask | later_run.groups[0].unbuilt_mask
+    cluster.silence_nodes("a", 120)
+    await cluster.run_jobs()
+    assert cluster.built_counts["b"] == GROUP_CELL_COUNT
