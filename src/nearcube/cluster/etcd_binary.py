@@ -14,6 +14,7 @@ from nearcube.service.files import lock_directory, open_private_file
 
 MINIMUM_VERSION = (3, 4)
 
+_TESTED_VERSIONS = "etcd>=3.4,<3.6"
 _INSTALL_TIMEOUT = 600
 
 
@@ -51,7 +52,7 @@ async def _install_etcd(target: Path) -> None:
     import rattler
 
     records = await rattler.solve(
-        ["conda-forge"], ["etcd>=3.4"], virtual_packages=rattler.VirtualPackage.detect()
+        ["conda-forge"], [_TESTED_VERSIONS], virtual_packages=rattler.VirtualPackage.detect()
     )
     prefix = target.with_name("environment")
     await rattler.install(records, target_prefix=prefix, show_progress=False)

@@ -35,8 +35,14 @@ class JobStore:
             raise NotFoundError(f"Job {job_id!r} does not exist")
         return self._state.view.jobs[job_id]
 
-    def is_loading(self, job: JobRecord) -> bool:
-        """Return whether `job` runs, but this leader has not yet derived its cell states."""
+    def is_unsettled(self, job: JobRecord) -> bool:
+        """Return whether the cell states of `job` are not to be shown yet.
+
+        Either this leader has not derived them, or the job is being cancelled: a cell that commits after
+        the final results are collected is failed in them, so it must never have been shown as done.
+        """
+        if job.cancel_requested:
+            return job.status.state not in FINAL_JOB_STATES
         run = self._state.runs.get(job.status.job_id)
         return job.status.state == "running" and not (run and run.is_loaded)
 
@@ -48,10 +54,10 @@ class JobStore:
                 while self.get_job(job_id).status.state not in FINAL_JOB_STATES:
                     await view.jobs.changed.wait()
 
-    async def wait_until_loaded(self, job_id: str) -> JobRecord:
+    async def wait_until_settled(self, job_id: str) -> JobRecord:
         """Return the record of `job_id` once its status is known, so that counts never move backwards."""
         deadline = time.monotonic() + _LOAD_TIMEOUT
-        while self.is_loading(job := self.get_job(job_id)):
+        while self.is_unsettled(job := self.get_job(job_id)):
             if time.monotonic() > deadline:
                 raise UnavailableError(f"The plan of job {job_id} is not loaded yet")
             await asyncio.sleep(0.02)
@@ -108,7 +114,7 @@ class JobStore:
 
     async def get_results(self, job_id: str) -> JobResults:
         """Return the current or final results of a job. A job that is still planning has no cells."""
-        job = await self.wait_until_loaded(job_id)
+        job = await self.wait_until_settled(job_id)
         if job.results is None:
             run = self._state.runs.get(job_id)
             return collect_results(run) if run else JobResults([])

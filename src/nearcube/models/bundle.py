@@ -10,8 +10,10 @@ import tempfile
 import unicodedata
 from collections.abc import Iterator, Mapping
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
+import xxhash
 
 from nearcube.errors import InvalidRequestError
 from nearcube.spec import limits
@@ -97,7 +99,28 @@ def decode_bundle(data: bytes | memoryview) -> dict[str, memoryview]:
     return files
 
 
-def extract_bundle(data: bytes | memoryview, directory: Path) -> None:
+class ExtractedBundle(NamedTuple):
+    """The directory of a bundle's files, and their checksums by relative path."""
+
+    directory: Path
+    checksums: dict[str, int]
+
+    def find_changed_file(self) -> str | None:
+        """Return the path of a file that is unreadable or no longer matches its checksum, if any."""
+        for name, expected in self.checksums.items():
+            checksum = xxhash.xxh3_64()
+            try:
+                with (self.directory / name).open("rb", buffering=0) as file:
+                    while data := file.read(1 << 20):
+                        checksum.update(data)
+            except OSError:
+                return name
+            if checksum.intdigest() != expected:
+                return name
+        return None
+
+
+def extract_bundle(data: bytes | memoryview, directory: Path) -> ExtractedBundle:
     """Create `directory` with the files of the bundle, atomically. A concurrent extraction is harmless.
 
     Nothing is synced, so extracted bundles must be deleted when their node starts.
@@ -118,3 +141,4 @@ def extract_bundle(data: bytes | memoryview, directory: Path) -> None:
                 raise
     finally:
         shutil.rmtree(staging_directory, ignore_errors=True)
+    return ExtractedBundle(directory, {name: xxhash.xxh3_64_intdigest(item) for name, item in files.items()})

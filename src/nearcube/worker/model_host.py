@@ -1,6 +1,7 @@
 """What the daemon provides for model runs: extracted bundles, the runners' fork server and memory."""
 
 import asyncio
+import secrets
 import shutil
 from collections import Counter
 from collections.abc import AsyncIterator
@@ -10,7 +11,7 @@ from pathlib import Path
 from aiohttp import web
 
 from nearcube.errors import InvalidRequestError, UnavailableError
-from nearcube.models.bundle import extract_bundle
+from nearcube.models.bundle import ExtractedBundle, extract_bundle
 from nearcube.models.fork_server import ForkServer
 from nearcube.models.runner import ModelFailure, ModelRunner
 from nearcube.service.server import create_message_response, read_message
@@ -24,6 +25,7 @@ from nearcube.worker.admission import FairSemaphore
 _WORKER_MEMORY_BYTES = 256 << 20  # Taken from the node's budget for each worker, up to half of it.
 _IDLE_BUNDLE_COUNT = 8
 _CHECK_THREADS = ThreadPool("model-check", 8)  # A check needs no worker, so it never waits for cells.
+_VERIFICATION_THREADS = ThreadPool("bundle-verification", 8)
 
 
 class ModelHost:
@@ -39,7 +41,7 @@ class ModelHost:
         self._bundle_directory = directory / "bundles"
         self._bundle_directory.mkdir(parents=True, exist_ok=True)
         self._fork_server = ForkServer(directory / "runners")
-        self._extractions: dict[str, asyncio.Task[Path]] = {}  # Least recently used first.
+        self._extractions: dict[str, asyncio.Task[ExtractedBundle]] = {}  # Least recently used first.
         self._use_counts: Counter[str] = Counter()
 
     def start_fork_server(self) -> str:
@@ -53,14 +55,24 @@ class ModelHost:
 
     @asynccontextmanager
     async def open_bundle(self, location: ObjectLocation) -> AsyncIterator[Path]:
-        """Yield the directory of the bundle at `location`, which is downloaded and extracted once."""
+        """Yield the directory of the bundle at `location`, which is downloaded and extracted once.
+
+        A model may read its files at any time, so they are verified when the block ends. If they have
+        changed, `UnavailableError` replaces the block's outcome, and the next use extracts them again.
+        """
         extraction = self._extractions.pop(location.id, None)
         if extraction is None or (extraction.done() and extraction.exception()):
             extraction = asyncio.create_task(DOWNLOAD_THREADS.run(self._extract_bundle, location))
         self._extractions[location.id] = extraction
         self._use_counts += Counter([location.id])
         try:
-            yield await asyncio.shield(extraction)
+            bundle = await asyncio.shield(extraction)
+            try:
+                yield bundle.directory
+            except Exception:
+                await self._verify_bundle(location.id, extraction)
+                raise
+            await self._verify_bundle(location.id, extraction)
         finally:
             self._use_counts -= Counter([location.id])
             self._remove_idle_bundles()
@@ -81,11 +93,21 @@ class ModelHost:
             raise error_type(failure.message) from failure
         return create_message_response(versions)
 
-    def _extract_bundle(self, location: ObjectLocation) -> Path:
-        directory = self._bundle_directory / location.id
+    async def _verify_bundle(self, bundle_id: str, extraction: asyncio.Task[ExtractedBundle]) -> None:
+        bundle = extraction.result()
+        if changed_name := await _VERIFICATION_THREADS.run(bundle.find_changed_file):
+            if self._extractions.get(bundle_id) is extraction:
+                del self._extractions[bundle_id]
+                shutil.rmtree(bundle.directory, ignore_errors=True)
+            raise UnavailableError(
+                f"The model's file {changed_name} was damaged on disk or changed by the model"
+            )
+
+    def _extract_bundle(self, location: ObjectLocation) -> ExtractedBundle:
+        # Runners are keyed by directory, so a new name also replaces those that loaded a damaged file.
+        directory = self._bundle_directory / f"{location.id}.{secrets.token_hex(4)}"
         with self._context.store.disk.reserve(location.size, is_metadata=True):
-            extract_bundle(self._context.remote.read_file(location, BLOB_FILE), directory)
-        return directory
+            return extract_bundle(self._context.remote.read_file(location, BLOB_FILE), directory)
 
     def _remove_idle_bundles(self) -> None:
         idle_ids = [
@@ -97,4 +119,4 @@ class ModelHost:
             extraction = self._extractions.pop(bundle_id)
             if not extraction.exception():
                 with self._context.store.create_staging_paths(1) as [path]:
-                    extraction.result().rename(path)
+                    extraction.result().directory.rename(path)

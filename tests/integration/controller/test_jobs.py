@@ -258,3 +258,20 @@ def test_a_removed_import_leaves_later_jobs_but_not_pinned_ones(
     assert client.collect_garbage(evict_tiles=True)["deleted_objects"] > 0
     assert list(client.submit(build_request).wait().failures) == ["no_imagery"]
     assert client.submit(job.get_request(pinned=True)).wait().state == "done"
+
+
+def test_a_damaged_model_file_never_reaches_a_prediction(cluster, client, build_request, tmp_path):
+    (tmp_path / "model.py").write_text(
+        "def predict(cube):\n    return {'weight': int(open('weight').read())}\n"
+    )
+    (tmp_path / "weight").write_text("1")
+    request = build_request | {"model": {"path": str(tmp_path)}}
+    assert client.submit(request, trial=1).wait().state == "done"
+    paths = list(cluster.directory.glob("**/bundles/*/weight"))
+    assert paths
+    for path in paths:
+        path.chmod(0o600)
+        path.write_text("3")
+    job = client.submit(request)
+    assert job.wait().state == "done"
+    assert {job.open_prediction(cell.cell_id)["weight"] for cell in job.list_cells()} == {1}

@@ -1,6 +1,7 @@
 """Handlers that report on jobs."""
 
 import asyncio
+import contextlib
 import time
 from typing import get_args
 
@@ -14,7 +15,7 @@ from nearcube.controller.api.routing import Route
 from nearcube.controller.job_results import get_job_status, iterate_cell_states
 from nearcube.controller.leader import Leader
 from nearcube.controller.payloads import create_payload
-from nearcube.errors import ConflictError
+from nearcube.errors import ConflictError, NotFoundError
 from nearcube.service.server import create_json_response, create_message_response, read_message
 from nearcube.spec.request import get_request_schema
 from nearcube.spec.results import FINAL_JOB_STATES, CellResult, CellState
@@ -32,20 +33,21 @@ def _create_compressed_response(body: bytes, content_type: str = "application/js
 
 async def _list_jobs(_request: web.Request, leader: Leader) -> web.Response:
     jobs = leader.state.view.jobs
-    for job_id in [job_id for job_id, job in jobs.items() if leader.jobs.is_loading(job)]:
-        await leader.jobs.wait_until_loaded(job_id)
+    while job_id := next((job_id for job_id, job in jobs.items() if leader.jobs.is_unsettled(job)), None):
+        with contextlib.suppress(NotFoundError):
+            await leader.jobs.wait_until_settled(job_id)
     statuses = [get_job_status(leader.state, job) for job in jobs.values()]
     return create_json_response(sorted(statuses, key=lambda status: status.submitted_at))
 
 
 async def _get_status(request: web.Request, leader: Leader) -> web.Response:
-    job = await leader.jobs.wait_until_loaded(request.match_info["job_id"])
+    job = await leader.jobs.wait_until_settled(request.match_info["job_id"])
     return create_json_response(get_job_status(leader.state, job))
 
 
 async def _stream_events(request: web.Request, leader: Leader) -> web.StreamResponse:
     job_id = request.match_info["job_id"]
-    await leader.jobs.wait_until_loaded(job_id)
+    status = get_job_status(leader.state, await leader.jobs.wait_until_settled(job_id))
     response = web.StreamResponse(headers={"Content-Type": "application/x-ndjson"})
     await response.prepare(request)
     sent_status, confirmed_at = None, time.monotonic()
@@ -55,9 +57,7 @@ async def _stream_events(request: web.Request, leader: Leader) -> web.StreamResp
             await leader.state.view.catch_up()
             sent_status, confirmed_at = None, time.monotonic()
         job = leader.jobs.get_job(job_id)
-        if leader.jobs.is_loading(job):  # Just planned.
-            status = msgspec.structs.replace(job.status, state="planning")
-        else:
+        if not leader.jobs.is_unsettled(job):
             status = get_job_status(leader.state, job)
         if status != sent_status:
             await response.write(msgspec.json.encode(sent_status := status) + b"\n")
@@ -97,7 +97,7 @@ async def _get_pinned_request(request: web.Request, leader: Leader) -> web.Respo
 
 
 async def _get_cell_states(request: web.Request, leader: Leader) -> web.Response:
-    job = await leader.jobs.wait_until_loaded(request.match_info["job_id"])
+    job = await leader.jobs.wait_until_settled(request.match_info["job_id"])
     if job.results is None and (run := leader.state.runs.get(job.status.job_id)):
         states = [state for _, _, state in iterate_cell_states(run)]
     else:

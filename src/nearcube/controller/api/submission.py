@@ -55,7 +55,7 @@ async def _accept_job(
     key = request.headers.get("Idempotency-Key") or secrets.token_hex()
     job_id = create_job_id(user, ascii(key))
     await leader.jobs.accept_job(job_id, user, kind, cell_count, inputs)
-    return create_json_response(get_job_status(leader.state, await leader.jobs.wait_until_loaded(job_id)))
+    return create_json_response(get_job_status(leader.state, await leader.jobs.wait_until_settled(job_id)))
 
 
 def _get_final_job(leader: Leader, job_id: str) -> JobRecord:
@@ -126,7 +126,7 @@ async def _cancel_job(request: web.Request, leader: Leader) -> web.Response:
         lambda job: job if job.status.state in FINAL_JOB_STATES else replace(job, cancel_requested=True),
     )
     await leader.jobs.wait_until_final(job_id, timeout=5.0)
-    return create_json_response(get_job_status(leader.state, await leader.jobs.wait_until_loaded(job_id)))
+    return create_json_response(get_job_status(leader.state, await leader.jobs.wait_until_settled(job_id)))
 
 
 async def _delete_job(request: web.Request, leader: Leader) -> web.Response:
