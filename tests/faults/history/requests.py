@@ -8,6 +8,7 @@ from tests.faults.history import model
 
 # Inside the simulator's default extent. The middle ones cross from UTM zone 32 to 33.
 REGIONS = [[round(west, 3), 48.006, round(west + 0.018, 3), 48.013] for west in (11.965, 11.98, 11.99, 12.0)]
+SMALL_REGION = {"bbox": [11.99, 48.01, 11.991, 48.011]}
 OPTIONS = {
     "region": [{"bbox": bbox} for bbox in REGIONS],
     "bands": [["B04"], ["B04", "B08"], ["B08", "B04"], ["B11", "B04"], ["NDVI"]],
@@ -59,6 +60,14 @@ class RequestFactory:
         if variant["source"] == self.sources["local"]:
             variant["dates"] = {"start": self.imported_dates[0], "end": self.imported_dates[-1]}
         return variant
+
+    def list_neighbours(self, variant):
+        """Return a variant for each stamped field, which differs from the base `variant` only in that."""
+        changes = [(name, OPTIONS[name][1]) for name in ("bands", "mask", "composite")]
+        changes += [("mask", OPTIONS["mask"][2]), ("composite", OPTIONS["composite"][2])]
+        changes += [("dates", variant["dates"] | {key: self.dates[3]}) for key in ("start", "end")]
+        changes += [("revision", 1), ("parameter", 1), ("entry_point", "predict_or_raise")]
+        return [variant | {name: value} for name, value in changes]
 
     def is_stable(self, variant):
         """Return whether the granule versions of `variant` stay the same during the run."""

@@ -14,7 +14,7 @@ from tests.faults.history.history import poll_until
 from tests.faults.history.imagery import NORMAL_CONDITIONS
 from tests.faults.history.observer import Observer
 from tests.faults.history.readers import Reader
-from tests.faults.history.requests import OPTIONS
+from tests.faults.history.requests import OPTIONS, SMALL_REGION
 from tests.support.cluster import run_cli
 
 MAX_CONNECTIONS = 4
@@ -204,6 +204,8 @@ class Workload:
             bands = ["B04", "B08", "B11"]
             variant = self._requests.create_base_variant(source=source, dates=date_range, bands=bands)
             self.wait_for_jobs([self.submit_job(variant)])
+        variant = self._requests.create_base_variant(region=SMALL_REGION, entry_point="predict_raster")
+        self.wait_for_jobs(list(map(self.submit_job, [variant, *self._requests.list_neighbours(variant)])))
         self._count_all_copies()
         for job_id in self.observer.list_retained_ids():
             self._reader.download_job(job_id, is_required=True)
