@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import AsyncIterator, Awaitable, Mapping
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, asynccontextmanager, nullcontext
 from dataclasses import dataclass
 
 from nearcube.errors import ConflictError, UnavailableError
@@ -64,8 +64,10 @@ class ArtifactProducer:
         self.saves.append(asyncio.create_task(self._commit_object(object_id, record)))
         return Copy(object_id, record.attempt)
 
-    async def write_object(self, task: Task, expected_bytes: int = 0) -> None:
-        """Run `task` in a worker and start to save its output."""
+    async def write_object(
+        self, task: Task, expected_bytes: int = 0, guard: AbstractAsyncContextManager[None] | None = None
+    ) -> None:
+        """Run `task` in a worker, inside `guard`, and start to save its output."""
         self._resources.enter_context(self._store.pin_object(task.header.id))
         reservation = self._resources.enter_context(self._store.disk.reserve(0))
         if expected_bytes and expected_bytes > self._store.disk.get_free_bytes():
@@ -73,7 +75,8 @@ class ArtifactProducer:
         else:
             reservation.resize(expected_bytes)
         with metrics.TASK_SECONDS.labels(task.header.kind).time():
-            record = await self._production.pool.run_task(task)
+            async with guard or nullcontext():
+                record = await self._production.pool.run_task(task)
         check_failpoint("commit.staged")
         self.sizes[Copy(task.header.id, record.attempt)] = record.size
         self.saves.append(asyncio.create_task(self._save_object(task, record, reservation)))

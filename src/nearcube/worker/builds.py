@@ -10,6 +10,7 @@ from typing import NamedTuple
 import msgspec
 
 from nearcube.errors import OutOfSpaceError, UnavailableError
+from nearcube.models.bundle import ExtractedBundle
 from nearcube.spec.encoding import digest_bytes, encode, encode_canonical
 from nearcube.spec.results import ObjectLocation
 from nearcube.spec.stamps import CubeStamp, PredictionStamp
@@ -63,7 +64,7 @@ class BuildRun:
         self._fence = fence
         self._local_ids: set[str] = set()  # Artifacts of which an earlier attempt is on this node.
         self._pack_paths = b""
-        self._bundle_directory = ""
+        self._bundle = ExtractedBundle(Path(), {})
 
     async def build_cells(self) -> UnitReport:
         """Build and commit every cell, and return the unit's report."""
@@ -72,9 +73,7 @@ class BuildRun:
             try:
                 cells = await DISK_THREADS.run(self._plan_cells)
                 if unit.bundle and any(cell.prediction_stamp for cell in unit.cells):
-                    self._bundle_directory = str(
-                        await inputs.enter_async_context(self._models.open_bundle(unit.bundle))
-                    )
+                    self._bundle = await inputs.enter_async_context(self._models.open_bundle(unit.bundle))
                 if not all(cell.saved_cube for cell in unit.cells):
                     packs = await inputs.enter_async_context(self._tiles.open_tiles(unit))
                     self._pack_paths = encode({key: list(map(str, paths)) for key, paths in packs.items()})
@@ -139,7 +138,13 @@ class BuildRun:
                 )
                 socket_path = self._models.start_fork_server()
                 task = PredictionTask(
-                    header, prediction_path, cube_path, stamp, self._bundle_directory, limits, socket_path
+                    header,
+                    prediction_path,
+                    cube_path,
+                    stamp,
+                    str(self._bundle.directory),
+                    limits,
+                    socket_path,
                 )
                 await self._write_prediction(producer, planned, task)
 
@@ -185,7 +190,7 @@ class BuildRun:
         )
         try:
             async with self._models.memory.acquire(unit.user, unit.job_id, memory_bytes):
-                await producer.write_object(task)
+                await producer.write_object(task, guard=self._models.guard_bundle(self._bundle))
         except TaskFailedError:
             if saved_cube := planned.cell.saved_cube:
                 await self._check_input(Copy(saved_cube.id, saved_cube.attempt), task.cube_path)

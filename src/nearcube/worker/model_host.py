@@ -54,28 +54,31 @@ class ModelHost:
         self._fork_server.close()
 
     @asynccontextmanager
-    async def open_bundle(self, location: ObjectLocation) -> AsyncIterator[Path]:
-        """Yield the directory of the bundle at `location`, which is downloaded and extracted once.
-
-        A model may read its files at any time, so they are verified when the block ends. If they have
-        changed, `UnavailableError` replaces the block's outcome, and the next use extracts them again.
-        """
+    async def open_bundle(self, location: ObjectLocation) -> AsyncIterator[ExtractedBundle]:
+        """Yield the bundle at `location`, which is downloaded and extracted once."""
         extraction = self._extractions.pop(location.id, None)
         if extraction is None or (extraction.done() and extraction.exception()):
             extraction = asyncio.create_task(DOWNLOAD_THREADS.run(self._extract_bundle, location))
         self._extractions[location.id] = extraction
         self._use_counts += Counter([location.id])
         try:
-            bundle = await asyncio.shield(extraction)
-            try:
-                yield bundle.directory
-            except Exception:
-                await self._verify_bundle(location.id, extraction)
-                raise
-            await self._verify_bundle(location.id, extraction)
+            yield await asyncio.shield(extraction)
         finally:
             self._use_counts -= Counter([location.id])
             self._remove_idle_bundles()
+
+    @asynccontextmanager
+    async def guard_bundle(self, bundle: ExtractedBundle) -> AsyncIterator[None]:
+        """Verify the files of `bundle` after the block, because a model may read them at any time.
+
+        If one has changed, `UnavailableError` replaces the block's outcome, and the bundle is discarded.
+        """
+        try:
+            yield
+        except Exception:
+            await self._verify_bundle(bundle)
+            raise
+        await self._verify_bundle(bundle)
 
     async def check_model(self, request: web.Request) -> web.Response:
         """Load the model of a `ModelCheck` and reply with its library versions."""
@@ -86,22 +89,20 @@ class ModelHost:
                 return runner.check(check.model, bundle_directory)
 
         try:
-            async with self.open_bundle(check.bundle) as directory:
-                versions = await _CHECK_THREADS.run(load_model, self.start_fork_server(), directory)
+            async with self.open_bundle(check.bundle) as bundle, self.guard_bundle(bundle):
+                versions = await _CHECK_THREADS.run(load_model, self.start_fork_server(), bundle.directory)
         except ModelFailure as failure:
             error_type = UnavailableError if failure.reason == "worker_crashed" else InvalidRequestError
             raise error_type(failure.message) from failure
         return create_message_response(versions)
 
-    async def _verify_bundle(self, bundle_id: str, extraction: asyncio.Task[ExtractedBundle]) -> None:
-        bundle = extraction.result()
+    async def _verify_bundle(self, bundle: ExtractedBundle) -> None:
         if changed_name := await _VERIFICATION_THREADS.run(bundle.find_changed_file):
-            if self._extractions.get(bundle_id) is extraction:
-                del self._extractions[bundle_id]
-                shutil.rmtree(bundle.directory, ignore_errors=True)
-            raise UnavailableError(
-                f"The model's file {changed_name} was damaged on disk or changed by the model"
-            )
+            for bundle_id, extraction in list(self._extractions.items()):
+                if extraction.done() and not extraction.exception() and extraction.result() is bundle:
+                    del self._extractions[bundle_id]
+                    shutil.rmtree(bundle.directory, ignore_errors=True)
+            raise UnavailableError(f"The model's file {changed_name} was damaged, or changed by the model")
 
     def _extract_bundle(self, location: ObjectLocation) -> ExtractedBundle:
         # Runners are keyed by directory, so a new name also replaces those that loaded a damaged file.
