@@ -116,9 +116,10 @@ class _TileRenderer:
 
     def _read_cell(self, cell: CellResult) -> NDArray[Any]:
         with self._predictions.open_raster(cell) as dataset:
-            values: NDArray[Any] = dataset.read().astype(self._profile.dtype, copy=False)
+            stored = dataset.read()
+            values: NDArray[Any] = stored.astype(self._profile.dtype, copy=False)
             if dataset.nodata not in (None, self._profile.nodata):
-                values[values == dataset.nodata] = self._profile.nodata
+                values[stored == dataset.nodata] = self._profile.nodata
         return values
 
     def _draw_cell(self, layers: NDArray[Any], target: GeoBox, cell: CellResult) -> None:
@@ -134,13 +135,14 @@ class _TileRenderer:
             ]
             layers = layers[:, max(row, 0) :, max(column, 0) :][:, : values.shape[1], : values.shape[2]]
         else:
+            # With `dst_nodata`, GDAL would add or subtract 1 at each source pixel that has that value.
             values, _ = rasterio.warp.reproject(
                 values,
-                np.empty(layers.shape, layers.dtype),
+                np.full(layers.shape, nodata, layers.dtype),
                 src_transform=get_transform(source),
                 src_crs=f"EPSG:{source.epsg}",
                 dst_transform=get_transform(target),
                 dst_crs=f"EPSG:{target.epsg}",
-                dst_nodata=nodata,
+                init_dest_nodata=False,
             )
         np.copyto(layers, values, where=~np.isnan(values) if values.dtype.kind == "f" else values != nodata)

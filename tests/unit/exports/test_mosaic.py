@@ -139,6 +139,16 @@ def test_failed_cells_and_cell_nodata_are_nodata(run_export):
     np.testing.assert_array_equal(mosaic[0], np.broadcast_to(expected_row, mosaic.shape[1:]))
 
 
+@pytest.mark.parametrize("options", [{"classes": {7: "wheat"}}, {"resolution": 13}])
+@pytest.mark.parametrize("nodata", [-9999, -(2**31)])
+def test_cell_nodata_survives_narrowing_and_resampling(run_export, nodata, options):
+    def predict(geobox):
+        return fill_cell(geobox, np.where(np.arange(geobox.width) % 2, 7, nodata), "int32")
+
+    with rasterio.open(run_export("map.tif", UTM_REGION, predict, nodata=nodata, **options)) as dataset:
+        assert np.unique(dataset.read(masked=True).compressed()).tolist() == [7]
+
+
 @pytest.mark.parametrize(
     ("predict", "options", "message"),
     [
