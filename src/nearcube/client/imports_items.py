@@ -81,8 +81,11 @@ class ItemFinder:
         if _LEVEL_1_NAME.search(item_id):
             raise InvalidRequestError(f"{item_id!r} is a Level-1 product, but {profile_name} is Level-2")
         for key in sorted(item.paths.keys() & self._profile.band_aliases):
-            path, asset = item.paths[key], msgspec.convert(item.document["assets"][key], Asset, strict=False)
-            raster, scale = self.rasters[path], asset.get_conversion(0, item.document["properties"])[0]
+            path, fields = item.paths[key], item.document["assets"][key]
+            raster = self.rasters[path]
+            fields["data_type"] = raster.dtype
+            asset = msgspec.convert(fields, Asset, strict=False)
+            scale = asset.get_reflectance_conversion(0, item.document["properties"])[0]
             if len(raster.bands) > 1 or (scale is None and raster.dtype not in ("uint16", "int16")):
                 raise InvalidRequestError(
                     f"{path} has {len(raster.bands)} band(s) of {raster.dtype}, but {profile_name} expects "

@@ -1,6 +1,7 @@
 """Authorization of each request to an archive, at the time that it is sent."""
 
 from collections.abc import Mapping
+from posixpath import basename
 from urllib.parse import unquote, urlsplit
 
 import urllib3
@@ -14,6 +15,7 @@ from nearcube.sources.hrefs import (
     is_http_url,
     remove_credentials,
     resolve_remote_href,
+    select_href,
 )
 from nearcube.sources.responses import describe_url, open_response, read_document
 from nearcube.sources.s3 import S3Signer
@@ -33,6 +35,7 @@ class ArchiveAccess:
         if self._auth is None and get_origin(_PLANETARY_COMPUTER) in self._origins:
             self._auth = SasAuth(f"{_PLANETARY_COMPUTER}/api/sas/v1/token")
         self._pool = urllib3.PoolManager()
+        self._s3_settings = source.s3
         self._s3 = S3Signer(source.s3)
         self._oauth = OAuthSession(self._auth, self._pool) if isinstance(self._auth, OAuth) else None
         self._tokens: TokenCache[str] = TokenCache()
@@ -51,9 +54,7 @@ class ArchiveAccess:
             return self._s3.sign_request(href, method, headers)
         url, _, reference = href.partition(SIGNING_ITEM_MARKER)
         if reference.count(",") == 2:
-            document_url, item_id, asset = map(unquote, reference.split(","))
-            urls = self._signed_urls.get_value(document_url, lambda: self._read_signed_urls(document_url))
-            url = urls.get((item_id, asset), url)
+            url = self._sign_from_item(url, *map(unquote, reference.split(",")))
         return self._add_credentials(url, headers)
 
     def invalidate(self) -> None:
@@ -88,6 +89,16 @@ class ArchiveAccess:
         )
         return append_query(remove_credentials(url), token)
 
+    def _sign_from_item(self, url: str, document_url: str, item_id: str, asset: str) -> str:
+        urls = self._signed_urls.get_value(document_url, lambda: self._read_signed_urls(document_url))
+        signed_url = urls.get((item_id, asset), url)
+        # Providers reuse an item id after reprocessing, and the new file is not the planned version.
+        if basename(urlsplit(signed_url).path) != basename(urlsplit(url).path):
+            raise ArchiveResponseError(
+                f"the item now names another file than {describe_url(url)}; retry the job"
+            )
+        return signed_url
+
     def _read_signed_urls(self, document_url: str) -> tuple[dict[tuple[str, str], str], float]:
         """Return the hrefs of an item or ItemCollection by item id and asset key, and their lifetime."""
         url, headers = self._add_credentials(document_url, {})
@@ -95,7 +106,9 @@ class ArchiveAccess:
             document = read_document(response, document_url, Document)
         try:
             return {
-                (str(item.id), key): resolve_remote_href(item.decode_asset(key).href, document_url)
+                (str(item.id), key): resolve_remote_href(
+                    select_href(item.decode_asset(key), self._s3_settings), document_url
+                )
                 for item in document.features or [document]
                 for key in item.assets
             }, _SIGNED_URL_LIFETIME

@@ -6,6 +6,7 @@ import threading
 from collections.abc import Iterable, Iterator, Mapping, Set
 from contextlib import closing
 
+import numpy as np
 import shapely
 
 from nearcube.errors import InvalidRequestError
@@ -18,7 +19,7 @@ from nearcube.sources.imports import ITEM_ERRORS, decode_imported_item, merge_im
 from nearcube.sources.profiles import create_profile
 from nearcube.sources.search import search_archive
 from nearcube.sources.session import ArchiveSession
-from nearcube.sources.slices import AREA_MARGIN, compute_time_range, create_slices
+from nearcube.sources.slices import AREA_MARGIN, Slice, compute_time_range, create_slices
 from nearcube.sources.stac import Item
 from nearcube.spec.recipe import Recipe
 from nearcube.spec.records import ImportRecord
@@ -27,6 +28,7 @@ from nearcube.spec.scenes import Scene, pack_scene, unpack_scene
 from nearcube.spec.source import Source
 
 MAX_GRANULE_COUNT = 2_500_000
+_DAY_SECONDS = 86_400
 _MAX_PROCESSINGS = 2  # Of an acquisition, on average: the limit that applies before they are compared.
 
 
@@ -51,8 +53,8 @@ def find_scenes(
     collector = _SceneCollector(source, recipe, area, imports, generations or {}, pinned_item_ids)
     with closing(ArchiveSession(source, cancel)) as session:
         if source.url:
-            slices = create_slices(collector.area_parts, *collector.time_range, session.thread_count)
-            search_archive(session, source.url, slices, collector.add_listed_items)
+            slice_batches = collector.generate_slices(session.thread_count)
+            search_archive(session, source.url, slice_batches, collector.add_listed_items)
         candidates = collector.select_candidates()
         resolved_scenes = session.map_parallel(
             lambda candidate: resolve_etags(session, unpack_scene(candidate.packed_scene)),
@@ -77,11 +79,11 @@ class _SceneCollector:
         generations: Mapping[str, int],
         pinned_item_ids: Set[str] | None,
     ) -> None:
-        self.time_range = compute_time_range(recipe.start, recipe.end, area)
+        self._time_range = compute_time_range(recipe.start, recipe.end, area)
         self._source, self._recipe, self._generations = source, recipe, generations
         self._profile = create_profile(source)
-        self.area_parts = shapely.get_parts(shapely.get_parts(area))  # A collection may hold multipolygons.
-        self._area_index = shapely.STRtree(self.area_parts)
+        self._area_parts = shapely.get_parts(shapely.get_parts(area))  # A collection may hold multipolygons.
+        self._area_index = shapely.STRtree(self._area_parts)
         self._pinned_item_ids = pinned_item_ids
         self._imports: dict[str, ImportRecord] = {}
         for record in imports:
@@ -92,6 +94,18 @@ class _SceneCollector:
         # Requested bands that only the items can validate and that none has had so far.
         self._unseen_bands = set() if self._profile.band_aliases else set(recipe.source_bands)
         self._asset_keys: set[str] = set()
+
+    def generate_slices(self, connection_count: int) -> Iterator[list[Slice]]:
+        """Yield the slices of the area, and then those of the imports that the archive has not listed.
+
+        An imported file spans its whole tile and has the date in its name, so the archive's item, whose
+        footprint and time take precedence, may lie outside the request.
+        """
+        start, end = self._time_range
+        yield create_slices(self._area_parts, start, end, connection_count)
+        footprints = [create_footprint(decode_imported_item(record)) for record in self._imports.values()]
+        if len(parts := shapely.get_parts(np.array(footprints, object))):
+            yield create_slices(parts, start - _DAY_SECONDS, end + _DAY_SECONDS, connection_count)
 
     def add_listed_items(self, items: list[Item], document_url: str) -> None:
         """Add items of the archive, ignoring repeats. Thread-safe."""
@@ -131,7 +145,7 @@ class _SceneCollector:
             if distance > AREA_MARGIN:
                 return
             time = compute_acquisition_time(item, footprint)
-            if not self.time_range[0] <= time <= self.time_range[1]:
+            if not self._time_range[0] <= time <= self._time_range[1]:
                 return
             reducer = ItemReducer(
                 self._source, self._profile, self._generations, listed, imported, document_url
@@ -168,7 +182,7 @@ class _SceneCollector:
         # One nearest part suffices, whereas a range query would list the hundreds of cells under a scene.
         nearest_index = self._area_index.nearest(footprint)
         return (
-            math.inf if nearest_index is None else float(footprint.distance(self.area_parts[nearest_index]))
+            math.inf if nearest_index is None else float(footprint.distance(self._area_parts[nearest_index]))
         )
 
     def _check_granule_count(self, scene_count: int) -> None:

@@ -8,7 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from nearcube.errors import InvalidRequestError
-from nearcube.sources.hrefs import create_signing_href, remove_credentials, resolve_remote_href
+from nearcube.sources.hrefs import create_signing_href, remove_credentials, resolve_remote_href, select_href
 from nearcube.sources.imports import DERIVED_PROPERTY
 from nearcube.sources.profiles.base import Conversion, Profile
 from nearcube.sources.stac import Asset, Item
@@ -142,7 +142,7 @@ class ItemReducer:
 
     def _create_stored_href(self, key: str, asset: Asset) -> str:
         """Return the location of `asset` in a form that may be stored and shown to users."""
-        url = resolve_remote_href(self._select_href(asset), self._item_url)
+        url = resolve_remote_href(select_href(asset, self._source.s3), self._item_url)
         if remove_credentials(url) == url:
             return url
         item_id, document_url = str(self._item.id), self._item_url
@@ -150,15 +150,6 @@ class ItemReducer:
             path = f"collections/{quote(self._source.collection, safe='')}/items/{quote(item_id, safe='')}"
             document_url = f"{(self._source.url or '').rstrip('/')}/{path}"
         return create_signing_href(url, document_url, item_id, key)
-
-    def _select_href(self, asset: Asset) -> str:
-        """Return the location of `asset` for which the source has credentials."""
-        if not asset.alternate:
-            return asset.href
-        alternates = [str(entry.get("href")) for entry in asset.alternate.values() if isinstance(entry, dict)]
-        hrefs, s3 = [asset.href, *alternates], self._source.s3
-        prefixes = [f"s3://{bucket}/" for bucket in s3.signed_buckets] + ([] if s3.endpoint else ["http"])
-        return next((href for prefix in prefixes for href in hrefs if href.startswith(prefix)), asset.href)
 
     def _get_conversion(
         self, item: Item, band: str | None, asset: Asset, index: int

@@ -3,6 +3,9 @@
 import re
 from urllib.parse import quote, unquote, urljoin, urlsplit, urlunsplit
 
+from nearcube.sources.stac import Asset
+from nearcube.spec.source import S3Settings
+
 # Marks an href that the archive had signed. See `create_signing_href`.
 SIGNING_ITEM_MARKER = "#signed-by="
 
@@ -50,6 +53,16 @@ def remove_credentials(url: str) -> str:
         return url
     query = "&".join(text for _, text in public)
     return urlunsplit((parts.scheme, parts.netloc.rpartition("@")[2], parts.path, query, ""))
+
+
+def select_href(asset: Asset, s3: S3Settings) -> str:
+    """Return the location of `asset` for which a source with the settings `s3` has credentials."""
+    if not asset.alternate:
+        return asset.href
+    alternates = [str(entry.get("href")) for entry in asset.alternate.values() if isinstance(entry, dict)]
+    hrefs = [asset.href, *alternates]
+    prefixes = [f"s3://{bucket}/" for bucket in s3.signed_buckets] + ([] if s3.endpoint else ["http"])
+    return next((href for prefix in prefixes for href in hrefs if href.startswith(prefix)), asset.href)
 
 
 def resolve_remote_href(href: str, base_url: str) -> str:

@@ -1,11 +1,13 @@
 """Recognition of the kind of catalog behind a source's URL, and traversal of static catalogs."""
 
+from collections.abc import Iterable
 from typing import NamedTuple
 from urllib.parse import quote, urljoin, urlsplit
 
 from nearcube.errors import InvalidRequestError
 from nearcube.sources.errors import ArchiveResponseError
 from nearcube.sources.paging import ItemSink, read_pages
+from nearcube.sources.responses import describe_url
 from nearcube.sources.search_api import ApiSearch, Endpoint
 from nearcube.sources.session import ArchiveRequest, ArchiveSession
 from nearcube.sources.slices import Slice
@@ -16,8 +18,13 @@ from nearcube.spec.source import Source
 _MAX_DOCUMENT_COUNT = 500_000
 
 
-def search_archive(session: ArchiveSession, url: str, slices: list[Slice], sink: ItemSink) -> None:
-    """Pass to `sink` at least the items of the source's collection that lie in `slices`."""
+def search_archive(
+    session: ArchiveSession, url: str, slice_batches: Iterable[list[Slice]], sink: ItemSink
+) -> None:
+    """Pass to `sink` at least the items of the source's collection that lie in `slice_batches`.
+
+    Each batch is requested after the items of the previous one have reached `sink`.
+    """
     collection = session.source.collection
     is_file = urlsplit(url).path.endswith("json")
     try:
@@ -38,10 +45,12 @@ def search_archive(session: ArchiveSession, url: str, slices: list[Slice], sink:
         sink(items, page_url)
 
     if endpoints := _find_endpoints(root, url, collection, is_file):
-        ApiSearch(session, endpoints, add_page).search_slices(slices)
+        search = ApiSearch(session, endpoints, add_page)
+        for slices in slice_batches:
+            search.search_slices(slices)
     elif root.features is not None:
         if shortfall := read_pages(session, ArchiveRequest(url), add_page).describe_shortfall():
-            raise ArchiveResponseError(f"the ItemCollection {url} is incomplete: {shortfall}")
+            raise ArchiveResponseError(f"the ItemCollection {describe_url(url)} is incomplete: {shortfall}")
     else:
         _traverse_catalog(session, url, sink)
         return

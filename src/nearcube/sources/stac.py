@@ -38,6 +38,7 @@ class Band(_Object):
     offset: float | None = None
     raster_scale: float | None = None
     raster_offset: float | None = None
+    data_type: str | None = None
     nodata: float | None = None
 
 
@@ -68,13 +69,7 @@ class Asset(Band):
     ) -> tuple[float | None, float | None, float | None]:
         """Return the declared (scale, offset, nodata). A band overrides its asset, and that its item."""
         scale = offset = nodata = None
-        levels: list[Band] = [self]
-        if "raster:scale" in properties or "raster:offset" in properties or "nodata" in properties:
-            levels.insert(0, msgspec.convert(properties, Band, strict=False))
-        for bands in (self.raster_bands, self.bands):
-            if bands and band_index < len(bands):
-                levels.append(bands[band_index])
-        for level in levels:
+        for level in self._list_levels(band_index, properties):
             if level.raster_scale is not None or level.scale is not None:
                 scale = level.scale if level.raster_scale is None else level.raster_scale
             if level.raster_offset is not None or level.offset is not None:
@@ -82,6 +77,31 @@ class Asset(Band):
             if level.nodata is not None:
                 nodata = level.nodata
         return scale, offset, nodata
+
+    def get_reflectance_conversion(
+        self, band_index: int, properties: dict[str, Any]
+    ) -> tuple[float | None, float | None, float | None]:
+        """Like `get_conversion`, without the scale 1 and offset 0 that tools declare for any integer file."""
+        scale, offset, nodata = self.get_conversion(band_index, properties)
+        if scale != 1:
+            return scale, offset, nodata
+        data_types = [
+            level.data_type for level in self._list_levels(band_index, properties) if level.data_type
+        ]
+        if not data_types:
+            raise ValueError("an asset has the scale 1 and no data_type, so its unit is unknown")
+        return (
+            (scale, offset, nodata) if data_types[-1].startswith("float") else (None, offset or None, nodata)
+        )
+
+    def _list_levels(self, band_index: int, properties: dict[str, Any]) -> list[Band]:
+        levels: list[Band] = [self]
+        if "raster:scale" in properties or "raster:offset" in properties or "nodata" in properties:
+            levels.insert(0, msgspec.convert(properties, Band, strict=False))
+        for bands in (self.raster_bands, self.bands):
+            if bands and band_index < len(bands):
+                levels.append(bands[band_index])
+        return levels
 
 
 _decode_asset = msgspec.json.Decoder(Asset, strict=False).decode

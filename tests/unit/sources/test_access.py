@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from nearcube.sources.access import ArchiveAccess
-from nearcube.sources.errors import CredentialError, TransientArchiveError
+from nearcube.sources.errors import ArchiveResponseError, CredentialError, TransientArchiveError
 from nearcube.sources.hrefs import remove_credentials
 from nearcube.spec.source import BearerAuth, OAuth, S3Settings, SasAuth
 from tests.support.stac_server import create_item, list_item_ids, list_scenes
@@ -113,6 +113,30 @@ def test_presigned_href_is_stored_unsigned_and_signed_again_from_its_item(server
     href = list_scenes(server.create_source())[0].bands[0].href
     assert href.startswith(f"{server.url}/a.tif?versionId=3#") and "stale" not in href
     assert ArchiveAccess(server.create_source()).authorize(href)[0].endswith("X-Amz-Signature=fresh")
+
+
+def test_presigned_alternate_is_signed_again_only_while_it_names_the_planned_file(server):
+    def create_signed_item(name):
+        alternate = {"https": {"href": f"{server.url}/{name}?sig=secret"}}
+        return create_item("a", href="s3://bucket/a.tif", alternate=alternate)
+
+    item = server.files["/collections/c/items/a"] = create_signed_item("a_v1.tif")
+    server.items, access = [item], ArchiveAccess(server.create_source())
+    href = list_scenes(server.create_source())[0].bands[0].href
+    assert access.authorize(href)[0] == f"{server.url}/a_v1.tif?sig=secret"
+    server.files["/collections/c/items/a"] = create_signed_item("a_v2.tif")
+    access.invalidate()
+    with pytest.raises(ArchiveResponseError, match="now names another file"):
+        access.authorize(href)
+
+
+def test_error_omits_the_signature_of_a_redirect(server):
+    server.files["/signed.json"] = {"type": "FeatureCollection", "features": [], "numberMatched": 1}
+    server.intercept = lambda request: (
+        (302, b"", {"Location": "/signed.json?sig=secret"}) if request.path == "/items.json" else None
+    )
+    with pytest.raises(ArchiveResponseError, match=r"signed\.json is incomplete"):
+        list_scenes(server.create_source(url=f"{server.url}/items.json"))
 
 
 def test_hrefs_that_differ_only_in_their_token_stay_distinct(server):

@@ -9,9 +9,11 @@ import numpy as np
 import pytest
 import rasterio
 import rasterio.shutil
+import shapely
 
 from nearcube.client.imports import LocalImport
 from nearcube.errors import InvalidRequestError
+from nearcube.sources.errors import ArchiveUnavailableError
 from nearcube.sources.imports import merge_import_records
 from nearcube.spec.encoding import digest_bytes
 from nearcube.spec.source import Source
@@ -105,6 +107,47 @@ def test_loose_file_overrides_one_asset_of_the_archive(store, tmp_path, server, 
     assert store.read_href(after.bands[0].href) == data
     assert (after.time, after.mask, after.bands[0].offset) == (before.time, before.mask, 0)
     assert (after.compute_version() == before.compute_version()) == is_same_content
+
+
+@pytest.mark.parametrize(
+    ("time", "bounds"),
+    [("2024-06-01T10:00:00Z", (10.2, 45, 10.3, 46)), ("2024-06-02T10:00:00Z", (10, 45, 11, 46))],
+)
+def test_loose_file_has_the_footprint_and_time_of_its_item_in_any_request(
+    store, tmp_path, server, time, bounds
+):
+    item_id = "S2A_32TPR_20240601_0_L2A"
+    transform = rasterio.Affine(1000, 0, 600_000, 0, -1000, 5_060_000)
+    write_raster(tmp_path / item_id / "B04.tif", 1500, transform=transform)
+    server.items, source = [create_item(item_id, time, bounds)], server.create_source()
+    request = {"area": shapely.box(10.8, 45.4, 10.9, 45.5), "start": "2024-06-01", "end": "2024-06-01"}
+    records = store.import_path(source, tmp_path)
+    assert list_scenes(source, imports=records, **request) == []
+    server.items = []
+    assert len(list_scenes(source, imports=records, **request)) == 1
+
+
+@pytest.mark.parametrize(
+    ("source", "dtype", "expected_conversion"),
+    [
+        (SENTINEL2, "uint16", (1e-4, -0.1)),
+        (LANDSAT, "uint16", (2.75e-5, -0.2)),
+        (SENTINEL2, "float32", (1, 0)),
+    ],
+)
+def test_scale_of_one_declares_nothing_about_integers(
+    store, tmp_path, server, source, dtype, expected_conversion
+):
+    band_fields = {"scale": 1.0, "offset": 0.0}
+    item = create_item("a", **{"raster:bands": [band_fields]})
+    write_raster(tmp_path / "a/red.tif", 1, dtype=dtype)
+    (imported,) = list_scenes(source, imports=store.import_path(source, write_item(tmp_path, item, [])))
+    server.items, archive_source = [item], server.create_source(profile=source.profile)
+    with pytest.raises(ArchiveUnavailableError, match="no data_type"):
+        list_scenes(archive_source)
+    band_fields["data_type"] = dtype
+    for scene in (imported, *list_scenes(archive_source)):
+        assert (scene.bands[0].scale, scene.bands[0].offset) == expected_conversion
 
 
 @pytest.mark.parametrize(

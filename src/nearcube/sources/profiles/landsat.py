@@ -59,6 +59,6 @@ class LandsatProfile(Profile):
     def get_conversion(
         self, item: Item, processing: Processing, band: str, asset: Asset, band_index: int
     ) -> Conversion:
-        scale, offset, nodata = asset.get_conversion(band_index, item.properties)
+        scale, offset, nodata = asset.get_reflectance_conversion(band_index, item.properties)
         default_offset = _OFFSET if scale in (None, _SCALE) else 0.0
         return Conversion(scale or _SCALE, default_offset if offset is None else offset, nodata or 0.0)

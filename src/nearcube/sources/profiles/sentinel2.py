@@ -73,7 +73,7 @@ class Sentinel2Profile(Profile):
     def get_conversion(
         self, item: Item, processing: Processing, band: str, asset: Asset, band_index: int
     ) -> Conversion:
-        scale, declared_offset, nodata = asset.get_conversion(band_index, item.properties)
+        scale, declared_offset, nodata = asset.get_reflectance_conversion(band_index, item.properties)
         offset, is_doubtful = self._decide_offset(item, processing.version, asset, declared_offset)
         return Conversion(scale or _SCALE, offset, nodata or 0.0, is_doubtful)
 
