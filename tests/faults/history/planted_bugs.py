@@ -8,15 +8,11 @@ import nearcube
 # Name: file, original text, replacement.
 PLANTED_BUGS = {
     "marker_before_data": ("storage/store.py", "os.fsync(file.fileno())", "pass"),
-    "no_fencing": (
-        "storage/committer.py",
-        "conditions |= {**commit.fence, commit.key: commit.expected_revision}",
-        "pass",
-    ),
+    "no_fencing": ("storage/committer.py", "catalog.commit, conditions,", "catalog.commit, {},"),
     "stamp_without_model_code": (
         "spec/encoding.py",
-        "digest_bytes(encode_canonical(value))",
-        """digest_bytes(__import__("re").sub(b'"bundle":"[0-9a-f]+"', b"", encode_canonical(value)))""",
+        "blake3.blake3(data)",
+        """blake3.blake3(__import__("re").sub(b'^({"algorithm".*)"bundle":"[0-9a-f]+"', rb"\\1", data))""",
     ),
     "done_before_second_copy": ("storage/committer.py", "replica_count > 1", "replica_count > 2"),
 }
