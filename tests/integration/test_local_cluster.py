@@ -6,6 +6,7 @@ import socket
 
 import psutil
 
+import nearcube
 from tests.support.cluster import run_cli, start_cluster, wait_until
 
 
@@ -35,6 +36,11 @@ def test_up_restarts_only_what_died_and_down_keeps_the_data(tmp_path):
             "catalog1",
         }
         assert not any(map(is_alive, orphans))
+
+        nearcube.Client(cluster.url, cluster.token).list_jobs()
+        cluster.kill_daemon("controller0")
+        assert nearcube.Client(cluster.url, cluster.token).list_jobs() == []  # Served by controller1.
+        cluster.start()
 
         leaders = list(map(psutil.Process, cluster.get_pids().values()))
         processes = leaders + [child for leader in leaders for child in leader.children(recursive=True)]

@@ -10,14 +10,20 @@ import msgspec
 import urllib3
 
 from nearcube.client.configuration import ConfigurationError, find_configuration
+from nearcube.client.controller_cache import ControllerCache
 from nearcube.errors import InvalidRequestError, NearcubeError, NotFoundError, UnavailableError
-from nearcube.service.http import HttpClient, translate_transport_errors
+from nearcube.service.http import CONTROLLERS_HEADER, HttpClient, translate_transport_errors
 
 CONNECT_RETRY_TIMEOUT = 4.0  # Seconds of retries while no controller has ever accepted a connection.
 RETRY_TIMEOUT = 60.0  # Seconds of retries otherwise: enough for a failover or a restart.
 READ_TIMEOUT = 20.0  # Seconds without data, after which the next controller is tried.
 _MAX_RETRY_DELAY = 1.0
 _MIN_BODY_BYTES_PER_SECOND = 1e6  # The controller validates and replicates a body before it replies.
+_CONNECT_ERRORS = (
+    urllib3.exceptions.ConnectTimeoutError,
+    urllib3.exceptions.SSLError,
+    urllib3.exceptions.LocationValueError,
+)
 
 
 class ClusterDownError(UnavailableError):
@@ -46,10 +52,15 @@ class Connection:
         self, url: str | None = None, token: str | None = None, config: str | os.PathLike[str] | None = None
     ) -> None:
         configuration = find_configuration(url, token, config)
-        self._urls = list(dict.fromkeys(url.rstrip("/") for url in (configuration.url, *configuration.urls)))
+        self._configured_urls = [url.rstrip("/") for url in (configuration.url, *configuration.urls)]
         self._has_connected = False
-        self.url = self._urls[0]
+        self.url = self._configured_urls[0]
+        self._controllers = ControllerCache(self.url, configuration.token)
         self.http = HttpClient(configuration.token, configuration.ca_file)
+
+    @property
+    def _urls(self) -> list[str]:
+        return list(dict.fromkeys((*self._configured_urls, *self._controllers.urls)))
 
     def call(
         self,
@@ -110,13 +121,15 @@ class Connection:
                     raise ConfigurationError(
                         f"{error}. Set ca_file to the cluster's certificate authority."
                     ) from error
-                self._has_connected |= not isinstance(error.__cause__, urllib3.exceptions.ConnectTimeoutError)
-                self.url = self._urls[(self._urls.index(url) + 1) % len(self._urls)]
+                self._has_connected |= not isinstance(error.__cause__, _CONNECT_ERRORS)
+                urls = self._urls
+                self.url = urls[(urls.index(url) + 1) % len(urls) if url in urls else 0]
                 failure_count += 1
-                if failure_count % len(self._urls) == 0:
+                if failure_count % len(urls) == 0:
                     self._wait_for_retry(error, time.monotonic() - start_time, retry_timeout)
             else:
                 self._has_connected = True
+                self._controllers.update_urls(response.headers.get(CONTROLLERS_HEADER, "").split())
                 return response
 
     def _wait_for_retry(self, error: UnavailableError, elapsed_seconds: float, retry_timeout: float) -> None:

@@ -8,9 +8,9 @@ import subprocess
 import sys
 from pathlib import Path
 
-from nearcube.cluster.resources import get_cache_directory
 from nearcube.errors import NearcubeError
 from nearcube.service.files import lock_directory, open_private_file
+from nearcube.service.user_cache import get_cache_directory
 
 MINIMUM_VERSION = (3, 4)
 

@@ -7,8 +7,8 @@ from collections.abc import Collection
 from pathlib import Path
 
 from nearcube.cluster.configuration import LISTENERS
-from nearcube.cluster.resources import get_cache_directory
 from nearcube.errors import NearcubeError
+from nearcube.service.user_cache import get_cache_directory
 
 # Below the ranges from which operating systems assign the ports of outgoing connections.
 _BASE_PORTS = range(7500, 16000, len(LISTENERS))

@@ -51,8 +51,3 @@ def compute_memory_budget() -> int:
     """Return the bytes that all workers and model runners of this machine use by default."""
     limits = [psutil.virtual_memory().total, *(limit for (limit,) in _read_cgroup_limits("memory.max"))]
     return int(min(limits) * _WORKER_MEMORY_SHARE)
-
-
-def get_cache_directory() -> Path:
-    """Return nearcube's directory in the user's cache."""
-    return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "nearcube"

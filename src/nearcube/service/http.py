@@ -14,6 +14,7 @@ T = TypeVar("T")
 
 CONNECT_TIMEOUT = 5.0
 READ_TIMEOUT = 60.0
+CONTROLLERS_HEADER = "Nearcube-Controllers"  # Of a controller's response: space-separated URLs.
 
 
 @contextmanager

@@ -10,6 +10,7 @@ from aiohttp import web
 from nearcube.controller.leader import Leader
 from nearcube.controller.view import CatalogView
 from nearcube.errors import UnavailableError
+from nearcube.service.http import CONTROLLERS_HEADER
 from nearcube.service.peers import PeerSession, translate_peer_errors
 
 LeaderHandler = Callable[[web.Request, Leader], Coroutine[Any, Any, web.StreamResponse]]
@@ -29,6 +30,12 @@ class LeaderRouter:
         self._peers = peers
         self.view: CatalogView | None = None
         self.leader: Leader | None = None
+
+    async def add_controllers_header(self, request: web.Request, response: web.StreamResponse) -> None:
+        """Tell an authenticated client the URLs to which it can fail over."""
+        if self.view and response.status < 300 and request.path.startswith("/v1/"):
+            urls = sorted(record.url for record in self.view.controllers.values())
+            response.headers[CONTROLLERS_HEADER] = " ".join(urls)
 
     def wrap_handler(self, handler: LeaderHandler) -> Callable[[web.Request], Awaitable[web.StreamResponse]]:
         """Return an aiohttp handler that ends with status 503 if the leader changes while it runs."""
