@@ -1,12 +1,13 @@
 """Versions of granules that have neither a checksum nor a processing identifier."""
 
+from contextlib import suppress
 from typing import NamedTuple
 
 import blake3
 import urllib3
 from msgspec.structs import replace
 
-from nearcube.sources.errors import ArchiveResponseError
+from nearcube.sources.errors import ArchiveResponseError, ArchiveUnavailableError
 from nearcube.sources.granules import PENDING_ETAG, create_id
 from nearcube.sources.multihash import BLAKE3_PREFIX
 from nearcube.sources.session import ArchiveRequest, ArchiveSession
@@ -44,25 +45,30 @@ def resolve_etags(session: ArchiveSession, scene: Scene) -> Scene:
 def _request_version(session: ArchiveSession, href: str) -> _Version:
     """Return the strong ETag of `href`, or else its digest, or neither if the file is absent.
 
-    The first request is a GET of one byte, because a signed URL is not valid for HEAD.
+    HEAD comes first, because a server that ignores Range answers a GET with the whole file. It gets one
+    attempt, because some servers and signed URLs refuse it.
     """
+    request = ArchiveRequest(href, headers=_IDENTITY)
+    with suppress(ArchiveUnavailableError):
+        if etag := session.send_once(request._replace(method="HEAD"), _get_strong_etag):
+            return _Version(etag)
     try:
-        request = ArchiveRequest(href, headers={**_IDENTITY, "Range": "bytes=0-0"})
-        version = session.send_request(request, _read_version)
-        return (
-            version
-            if any(version)
-            else session.send_request(request._replace(headers=_IDENTITY), _read_version)
-        )
+        first_byte_request = request._replace(headers={**_IDENTITY, "Range": "bytes=0-0"})
+        version = session.send_request(first_byte_request, _read_version)
+        return version if any(version) else session.send_request(request, _read_version)
     except ArchiveResponseError as error:
         if error.status in (403, 404, 410, 416):  # The fill reports the cause, if a cell needs the file.
             return _Version()
         raise
 
 
-def _read_version(response: urllib3.BaseHTTPResponse, url: str) -> _Version:
+def _get_strong_etag(response: urllib3.BaseHTTPResponse, url: str) -> str | None:
     etag = response.headers.get("ETag")
-    strong_etag = etag if etag and not etag.startswith("W/") else None
+    return etag if etag and not etag.startswith("W/") else None
+
+
+def _read_version(response: urllib3.BaseHTTPResponse, url: str) -> _Version:
+    strong_etag = _get_strong_etag(response, url)
     if response.status == 206:
         response.drain_conn()
     if strong_etag or response.status == 206:

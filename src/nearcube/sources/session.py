@@ -14,6 +14,7 @@ import msgspec
 import urllib3
 
 from nearcube.sources.access import ArchiveAccess
+from nearcube.sources.connections import ArchivePool
 from nearcube.sources.errors import ArchiveResponseError, ArchiveUnavailableError, TransientArchiveError
 from nearcube.sources.responses import describe_url, open_response, read_document
 from nearcube.sources.stac import Document
@@ -60,7 +61,7 @@ class ArchiveSession:
         self.source = source
         self.thread_count = min(source.max_connections, _MAX_THREAD_COUNT)
         self._access = ArchiveAccess(source)
-        self._pool = urllib3.PoolManager(maxsize=self.thread_count)
+        self._pool = ArchivePool(self.thread_count)
         self._executor = ThreadPoolExecutor(self.thread_count, "search")
         self._throttle = _get_throttle(source.url, source.max_connections)
         self._cancel = cancel or threading.Event()
@@ -92,9 +93,7 @@ class ArchiveSession:
         backoff, ambiguous_count = 0.1, 0
         while True:
             try:
-                with self._throttle.connections:
-                    self._sleep(self._throttle.resume_time - time.monotonic())
-                    return self._follow_redirects(request, read)
+                return self.send_once(request, read)
             except ArchiveResponseError as error:
                 ambiguous_count += 1
                 if error.status not in _AMBIGUOUS_STATUSES or ambiguous_count > _AMBIGUOUS_RETRY_COUNT:
@@ -109,9 +108,20 @@ class ArchiveSession:
                         f"the archive of source {self.source.name!r} is unavailable for longer than its "
                         f"outage_timeout of {timeout:g} s: {error}"
                     ) from None
-                self._throttle.resume_time = max(self._throttle.resume_time, now + error.retry_after)
             self._sleep(backoff * random.uniform(0.5, 1.0))
             backoff = min(2 * backoff, _MAX_BACKOFF)
+
+    def send_once(self, request: ArchiveRequest, read: Callable[[urllib3.BaseHTTPResponse, str], T]) -> T:
+        """Like `send_request`, without retries."""
+        throttle = self._throttle
+        with throttle.connections:
+            self._sleep(throttle.resume_time - time.monotonic())
+            try:
+                return self._follow_redirects(request, read)
+            except TransientArchiveError as error:
+                if error.retry_after < self.source.outage_timeout:
+                    throttle.resume_time = max(throttle.resume_time, time.monotonic() + error.retry_after)
+                raise
 
     def _sleep(self, seconds: float) -> None:
         end = time.monotonic() + seconds

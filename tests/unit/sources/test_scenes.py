@@ -121,6 +121,15 @@ def test_unversioned_asset_is_checked_at_every_search(server, has_etags):
     assert (bool(granules[1].etag), bool(granules[1].checksum)) == (has_etags, not has_etags)
 
 
+@pytest.mark.parametrize("head_status", [None, 403, 501])
+def test_etag_is_read_without_a_transfer_unless_head_is_refused(server, head_status):
+    server.files = {"/a/red.tif": b"content"}
+    server.intercept = lambda request: head_status and request.method == "HEAD" and (head_status, {}, {})
+    assert reduce_items(server, [create_item("a", properties=UNVERSIONED)])[0].bands[0].etag
+    methods = [request.method for request in server.requests if request.path == "/a/red.tif"]
+    assert methods == (["HEAD", "GET"] if head_status else ["HEAD"])
+
+
 @pytest.mark.parametrize("href", [None, "", "file:///data/red.tif", "nearcube-object://0123/0/10"])
 def test_absent_or_local_asset_has_an_empty_href(server, href):
     item = create_item("a")
