@@ -14,7 +14,9 @@ from nearcube.spec.encoding import digest_bytes
 _SCENES_PER_UNIT = 4
 # Scenes of one job queued on a fetching node, for each connection or worker, whichever are more.
 _QUEUE_DEPTH = 6
+_SLOW_QUEUE_DEPTH = 2
 # Ingest takes about a quarter of a core for each 20 MB/s connection, so a node can serve several.
+# A scene uses one node's connections only, so with fewer for each node, some idle at the end of a fill.
 _CONNECTIONS_PER_NODE = 4
 # With shorter requests a node's CPU, not the archive, is the limit, so connections are spread over all nodes.
 _FAST_REQUEST_SECONDS = 0.05
@@ -56,20 +58,18 @@ def allocate_connections(
     free_count = max_connections - sum(held.values())
     if free_count < 0:
         return {}  # The cap was lowered: let the assigned units end first.
-    allocation = {}
     even_share = math.ceil(max_connections / len(worker_counts))
-    for name, worker_count in worker_counts.items():
-        share = (
-            even_share if is_archive_fast else max(even_share, min(_CONNECTIONS_PER_NODE, 2 * worker_count))
-        )
-        if name in held:
-            allocation[name] = (
-                min(held[name] + free_count, share) if is_archive_fast or held[name] < share else held[name]
-            )
-            free_count -= max(0, allocation[name] - held[name])
-        elif free_count:
-            allocation[name] = min(free_count, share)
-            free_count -= allocation[name]
+    share = even_share if is_archive_fast else max(even_share, _CONNECTIONS_PER_NODE)
+    allocation, unclaimed_count = {}, max_connections
+    for name in worker_counts:
+        if unclaimed_count <= 0:
+            break  # Any later node gets no more units, and its connections pass to the earlier nodes.
+        held_count = held.get(name, 0)
+        target_count = max(min(share, unclaimed_count), 0 if is_archive_fast else held_count)
+        unclaimed_count -= target_count
+        if count := min(target_count, held_count + free_count):
+            allocation[name] = count
+            free_count -= max(0, count - held_count)
     return allocation
 
 
@@ -91,14 +91,16 @@ def _dispatch_archive_fills(
     allocation = allocate_connections(
         source.max_connections, held, {name: nodes[name].worker_count for name in names}, is_archive_fast
     )
+    # A scene takes a slow archive many seconds. Small units and short queues then keep the nodes level.
+    queue_depth, unit_size = (_QUEUE_DEPTH, _SCENES_PER_UNIT) if is_archive_fast else (_SLOW_QUEUE_DEPTH, 1)
     depths = {
-        name: _QUEUE_DEPTH * max(count, nodes[name].worker_count) + _SCENES_PER_UNIT
+        name: queue_depth * max(count, nodes[name].worker_count) + unit_size
         for name, count in allocation.items()
         if not state.membership.is_backing_off(name)
     }
     while depths:
         name = min(depths, key=lambda name: scene_counts[name] / depths[name])
-        if scene_counts[name] >= depths[name] or not (batch := dict(islice(fills, _SCENES_PER_UNIT))):
+        if scene_counts[name] >= depths[name] or not (batch := dict(islice(fills, unit_size))):
             return
         scene_counts[name] += len(batch)
         _create_fetch_unit(state, run, name, allocation[name], batch)

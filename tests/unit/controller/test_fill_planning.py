@@ -22,6 +22,15 @@ def test_connections_never_exceed_the_cap_while_nodes_come_and_go(max_connection
         assert min(held.values()) >= 1
 
 
+def test_connections_spread_for_a_fast_archive_and_gather_for_a_slow_one():
+    nodes = dict.fromkeys("abcd", 1)
+    assert allocate_connections(4, {}, nodes) == {"a": 4}
+    assert allocate_connections(4, {"a": 4}, nodes, is_archive_fast=True) == {"a": 1}
+    assert allocate_connections(4, {"a": 1}, nodes, is_archive_fast=True) == nodes
+    assert allocate_connections(4, nodes, nodes) == {"a": 1}
+    assert allocate_connections(4, {"a": 1, "d": 1}, nodes) == {"a": 3}
+
+
 def create_tiles(times, longitudes=(0.0, 0.1)):
     geobox = GeoBox(32631, 0, 0, 10, 1, 1)
     cells = [PlanCell(Cell(str(index), index, geobox, x), "", "", None) for index, x in enumerate(longitudes)]
