@@ -128,7 +128,7 @@ def start_stac_server():
                 self.end_headers()
                 self.wfile.write(b"" if self.command == "HEAD" else data)
 
-        do_GET = do_POST = do_HEAD = send_reply
+        do_GET = do_POST = do_HEAD = do_CONNECT = send_reply
 
         def log_message(self, *arguments):
             pass

@@ -4,8 +4,7 @@ from collections.abc import Mapping
 from posixpath import basename
 from urllib.parse import unquote, urlsplit
 
-import urllib3
-
+from nearcube.sources.connections import ArchivePool
 from nearcube.sources.credentials import OAuthSession, TokenCache, read_secret, request_sas_token
 from nearcube.sources.errors import ArchiveResponseError
 from nearcube.sources.hrefs import (
@@ -34,7 +33,7 @@ class ArchiveAccess:
         self._auth = source.auth
         if self._auth is None and get_origin(_PLANETARY_COMPUTER) in self._origins:
             self._auth = SasAuth(f"{_PLANETARY_COMPUTER}/api/sas/v1/token")
-        self._pool = urllib3.PoolManager()
+        self._pool = ArchivePool()
         self._s3_settings = source.s3
         self._s3 = S3Signer(source.s3)
         self._oauth = OAuthSession(self._auth, self._pool) if isinstance(self._auth, OAuth) else None

@@ -11,8 +11,8 @@ from typing import Generic, TypeVar
 from urllib.parse import quote, urlencode
 
 import msgspec
-import urllib3
 
+from nearcube.sources.connections import ArchivePool
 from nearcube.sources.errors import ArchiveResponseError, CredentialError
 from nearcube.sources.responses import open_response, read_document
 from nearcube.spec.source import OAuth, SasAuth
@@ -76,7 +76,7 @@ class _SasReply(msgspec.Struct):
 
 
 def _request_token(
-    pool: urllib3.PoolManager, url: str, headers: Mapping[str, str], body: bytes | None, reply_type: type[T]
+    pool: ArchivePool, url: str, headers: Mapping[str, str], body: bytes | None, reply_type: type[T]
 ) -> T:
     try:
         with open_response(pool, "POST" if body else "GET", url, headers, body) as response:
@@ -88,7 +88,7 @@ def _request_token(
 class OAuthSession:
     """Obtains access tokens. It prefers the refresh grant, because archives limit the number of logins."""
 
-    def __init__(self, settings: OAuth, pool: urllib3.PoolManager) -> None:
+    def __init__(self, settings: OAuth, pool: ArchivePool) -> None:
         self._settings = settings
         self._pool = pool
         self._refresh_token: str | None = None
@@ -119,7 +119,7 @@ class OAuthSession:
 
 
 def request_sas_token(
-    settings: SasAuth, pool: urllib3.PoolManager, account: str, container: str
+    settings: SasAuth, pool: ArchivePool, account: str, container: str
 ) -> tuple[str, float]:
     """Return the query string that grants access to a storage container, and its lifetime in seconds."""
     key = settings.subscription_key

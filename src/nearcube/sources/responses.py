@@ -10,6 +10,7 @@ from typing import TypeVar
 import msgspec
 import urllib3
 
+from nearcube.sources.connections import ArchivePool
 from nearcube.sources.errors import ArchiveResponseError, TransientArchiveError
 from nearcube.sources.hrefs import is_http_url, remove_credentials
 
@@ -38,7 +39,7 @@ def parse_retry_after(headers: Mapping[str, str]) -> float:
 
 @contextmanager
 def open_response(
-    pool: urllib3.PoolManager, method: str, url: str, headers: Mapping[str, str], body: bytes | None = None
+    pool: ArchivePool, method: str, url: str, headers: Mapping[str, str], body: bytes | None = None
 ) -> Iterator[urllib3.BaseHTTPResponse]:
     """Send one request and yield its unread response, whose status is below 400.
 
@@ -48,7 +49,7 @@ def open_response(
     if not is_http_url(url):
         raise ArchiveResponseError(f"the archive links to {describe_url(url)!r}, which is not an HTTP URL")
     try:
-        response = pool.request(
+        response = pool.get_manager(url).request(
             method, url, body=body, headers=headers, timeout=_TIMEOUT, retries=False, preload_content=False
         )
         try:

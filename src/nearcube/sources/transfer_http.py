@@ -10,11 +10,11 @@ import socket
 import ssl
 import time
 from contextlib import suppress
-from functools import cache
 from typing import NamedTuple
 from urllib.parse import quote, urljoin, urlsplit
 
 from nearcube.sources.access import ArchiveAccess
+from nearcube.sources.connections import create_connection
 from nearcube.sources.errors import ArchiveUnavailableError, TransientArchiveError
 from nearcube.sources.hrefs import get_origin, is_http_url
 from nearcube.sources.responses import parse_retry_after
@@ -26,8 +26,6 @@ _MAX_ERROR_BODY_BYTES = 64 << 10
 _CONTENT_RANGE = re.compile(r"bytes (\d+)-(\d+)/(\d+)")
 _FAULT_KINDS: dict[int, FaultKind] = {401: "denied", 403: "denied", 408: "outage", 429: "throttled"}
 _TRANSPORT_ERRORS = (OSError, http.client.HTTPException)
-
-_get_tls_context = cache(ssl.create_default_context)
 
 
 class Timing(NamedTuple):
@@ -115,16 +113,12 @@ class ArchiveConnection:
         raise TransferFault("rejected", f"the archive redirects more than {_MAX_REDIRECTS} times")
 
     def _send_request(self, url: str, headers: dict[str, str], timeout: float) -> http.client.HTTPResponse:
-        origin = scheme, host, port = get_origin(url)
+        origin = get_origin(url)
         connection = self._connections.get(origin)
         if connection is None:
             if len(self._connections) > _MAX_REDIRECTS:
                 self.close()
-            connection = self._connections[origin] = (
-                http.client.HTTPSConnection(host or "", port, timeout=timeout, context=_get_tls_context())
-                if scheme == "https"
-                else http.client.HTTPConnection(host or "", port, timeout=timeout)
-            )
+            connection = self._connections[origin] = create_connection(url, timeout)
         is_reused = connection.sock is not None
         if not is_reused:
             connection.connect()
