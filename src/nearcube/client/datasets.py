@@ -10,10 +10,13 @@ from typing import Any
 
 import numpy as np
 import xarray
+from xarray.backends import BackendArray
+from xarray.core import indexing
 from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, Store, SuffixByteRequest
 from zarr.core.buffer import Buffer, BufferPrototype
 
 from nearcube.client.artifacts import ArtifactLocator
+from nearcube.raster.cube_metadata import check_format_version
 
 _METADATA_OR_COORDINATE_KEY = re.compile(r"zarr\.json|[^/]+/c(/0)?")
 
@@ -102,11 +105,31 @@ class RemoteCubeStore(Store):
             yield name
 
 
+class _Float32Array(BackendArray):
+    """Rounds the lazy float64 `variable` as it is read. A float32 `scale_factor` would round differently."""
+
+    def __init__(self, variable: xarray.Variable) -> None:
+        self._variable = variable
+        self.shape, self.dtype = variable.shape, np.dtype("float32")
+
+    def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
+        support = indexing.IndexingSupport.OUTER
+        return indexing.explicit_indexing_adapter(key, self.shape, support, self._read_selection)
+
+    def _read_selection(self, key: tuple[Any, ...]) -> Any:
+        return self._variable[key].to_numpy().astype(self.dtype)
+
+
 def open_remote_cube(locator: ArtifactLocator, cell_id: str) -> xarray.Dataset:
-    """Open the cube of `cell_id` lazily."""
-    cube: xarray.Dataset = xarray.open_zarr(
-        RemoteCubeStore(locator, locator.find_artifact(cell_id, "cube")), chunks=None, zarr_format=3
-    )
+    """Open the cube of `cell_id` lazily, with the float32 values that a model gets."""
+    store = RemoteCubeStore(locator, locator.find_artifact(cell_id, "cube"))
+    cube = xarray.open_dataset(store, engine="zarr", cache=False, zarr_format=3)  # type: ignore[arg-type]
+    check_format_version(cube.attrs)
+    for name in list(cube.data_vars):
+        variable = cube.variables[name]
+        data: Any = indexing.LazilyIndexedArray(_Float32Array(variable))
+        data = indexing.MemoryCachedArray(indexing.CopyOnWriteArray(data))  # type: ignore[no-untyped-call]
+        cube[name] = variable.copy(data=data)
     return cube
 
 

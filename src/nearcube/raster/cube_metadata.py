@@ -1,7 +1,7 @@
 """A cube's Zarr v3 metadata and coordinates, which follow the CF conventions."""
 
 import warnings
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import lru_cache
 from typing import Any
 
@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from nearcube.raster.kernels.tables import NODATA
 from nearcube.raster.variables import STORED_UNITS, Variable
 from nearcube.spec.cells import GeoBox
+from nearcube.storage.marker import NewerFormatError
 from nearcube.storage.object_file import ObjectWriter
 
 FORMAT_VERSION = 1
@@ -21,6 +22,14 @@ FORMAT_VERSION_ATTRIBUTE = "nearcube_format_version"
 Json = dict[str, Any]
 
 _BYTES_CODEC = {"name": "bytes", "configuration": {"endian": "little"}}
+
+
+def check_format_version(group_attributes: Mapping[Any, Any]) -> None:
+    """Raise NewerFormatError if a later release wrote the cube that has `group_attributes`."""
+    if (version := group_attributes[FORMAT_VERSION_ATTRIBUTE]) > FORMAT_VERSION:
+        raise NewerFormatError(
+            f"the cube has format version {version}, but this release reads up to {FORMAT_VERSION}"
+        )
 
 
 @lru_cache(maxsize=256)

@@ -11,11 +11,10 @@ from numpy.typing import NDArray
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
-from nearcube.raster.cube_metadata import FORMAT_VERSION, FORMAT_VERSION_ATTRIBUTE
+from nearcube.raster.cube_metadata import check_format_version
 from nearcube.raster.kernels.blosc import decode_reflectance
 from nearcube.raster.shards import ABSENT, decode_chunk, get_shard_key, read_shard_index
 from nearcube.raster.workspace import get_buffer
-from nearcube.storage.marker import NewerFormatError
 from nearcube.storage.object_file import ObjectReader
 
 _ENCODING_ATTRIBUTES = ("scale_factor", "_FillValue", "coordinates")
@@ -99,10 +98,7 @@ class _ShardArray(BackendArray):
 def open_cube(reader: ObjectReader) -> xarray.Dataset:
     """Return the cube in `reader`, which must stay open. Bands are lazy float32 with NaN for nodata."""
     group = msgspec.json.decode(reader.read_file("zarr.json"), type=_GroupMetadata)
-    if (version := group.attributes[FORMAT_VERSION_ATTRIBUTE]) > FORMAT_VERSION:
-        raise NewerFormatError(
-            f"cube {reader.path} has format version {version}, but this release reads up to {FORMAT_VERSION}"
-        )
+    check_format_version(group.attributes)
     bands: dict[str, xarray.Variable] = {}
     coordinates: dict[str, xarray.Variable] = {}
     for name, metadata in group.consolidated_metadata.metadata.items():

@@ -135,14 +135,15 @@ def test_remote_artifacts_equal_the_download_in_plain_readers(job, tmp_path):
 
     for index, cell in cells.drop_duplicates("epsg").iterrows():
         cube, prediction = job.open_cube(cell.cell_id), job.open_prediction(cell.cell_id)
-        expected_cube = xarray.open_zarr(tmp_path / cell.cell_id / "cube.zarr")
+        expected_cube = xarray.open_zarr(tmp_path / cell.cell_id / "cube.zarr").astype("float32")
+        assert cube.B04.dtype == cube.B04[0, 0, 0].values.dtype == np.float32
         xarray.testing.assert_identical(cube.isel(time=1), expected_cube.isel(time=1))
         xarray.testing.assert_identical(cube.copy(deep=True), expected_cube)
         raster = rioxarray.open_rasterio(tmp_path / cell.cell_id / "prediction.tif")[0]
         expected_bounds = pytest.approx(cells.to_crs(cell.epsg).geometry[index].bounds, abs=0.01)
         for array in (cube, prediction, raster):
             assert (array.rio.crs.to_epsg(), array.rio.bounds()) == (cell.epsg, expected_bounds)
-        np.testing.assert_allclose([prediction, raster], [cube.B08.max("time")] * 2, rtol=2e-7)  # float32.
+        np.testing.assert_array_equal([prediction, raster], [cube.B08.max("time")] * 2)
 
 
 def test_prediction_of_a_failed_cell_names_the_failure(failed_job):
