@@ -1,8 +1,10 @@
 """What the scaling benchmarks share: options, the workload, and measures of a running cluster."""
 
 import argparse
+import dataclasses
 import datetime
 import os
+import pickle
 import tempfile
 import time
 from collections import Counter
@@ -17,6 +19,7 @@ from benchmarks.workloads import START, create_reference_workload
 from nearcube.client.configuration import find_configuration
 from nearcube.errors import UnavailableError
 from nearcube.simulator.archive import Archive
+from nearcube.spec.encoding import digest_value
 from nearcube.spec.source import Source
 
 SETTLE_SECONDS = 8  # Longer than the interval of the leader's background tasks.
@@ -35,6 +38,7 @@ def create_parser(description):
     parser.add_argument("--days", type=int, default=547, help="length of the date range")
     parser.add_argument("--connections-per-node", type=int, default=4, help="for filling the tile stores")
     parser.add_argument("--checked-cells", type=int, default=2, help="cells of a job that the oracle checks")
+    parser.add_argument("--oracle-cache", type=Path, required=True, help="directory for this archive's cubes")
     parser.add_argument("--single-copy", action="store_true", help="make no second copy of tiles")
     parser.set_defaults(cores=os.cpu_count(), directory=tempfile.gettempdir())
     return parser
@@ -50,8 +54,21 @@ def create_request(options, directory, cell_count):
     }
 
 
-def create_checker(options):
-    return harness.AnswerChecker(Archive(options.archive_control).get_items(), options)
+class CachingChecker(harness.AnswerChecker):
+    """Keeps the expected cubes in `options.oracle_cache`, because each takes the oracle minutes."""
+
+    def __init__(self, options):
+        super().__init__(Archive(options.archive_control).get_items(), options)
+
+    def get_expected_cube(self, geobox, request):
+        band_order = request["bands"]
+        request = request | {"bands": sorted(band_order), "region": None, "model": None}
+        path = self._options.oracle_cache / digest_value((geobox, request, self._items[0]))
+        if not path.exists():
+            path.parent.mkdir(exist_ok=True)
+            path.write_bytes(pickle.dumps(super().get_expected_cube(geobox, request)))
+        cube = pickle.loads(path.read_bytes())
+        return dataclasses.replace(cube, bands={name: cube.bands[name] for name in band_order})
 
 
 class RunningCluster:

@@ -38,7 +38,7 @@ def main():
     parser.add_argument("--cells", type=int, default=1600, help="of the build")
     parser.add_argument("--repeats", type=int, default=3, help="builds of each kind")
     options = parser.parse_args()
-    cluster, checker = common.RunningCluster(options.config, options), common.create_checker(options)
+    cluster, checker = common.RunningCluster(options.config, options), common.CachingChecker(options)
     runs = {"fault_free": [], "faulty": []}
     with harness.create_scratch_directory(options) as directory:
         request = common.create_request(options, directory, options.cells)

@@ -21,7 +21,7 @@ def main():
     options = parser.parse_args()
     cluster, archive = common.RunningCluster(options.config, options), Archive(options.archive_control)
     archive.set_conditions(hidden=())
-    checker, results, timeline = common.create_checker(options), {}, {}
+    checker, results, timeline = common.CachingChecker(options), {}, {}
 
     def record_status(status):
         timeline[int(time.time())] = status.cells.done, round(status.progress.bytes_fetched / 1e9)

@@ -19,7 +19,7 @@ def main():
     parser.add_argument("--repeats", type=int, default=3, help="builds on each cluster")
     options = parser.parse_args()
     clusters = [common.RunningCluster(config, options) for config in options.configs]
-    checker = common.create_checker(options)
+    checker = common.CachingChecker(options)
     runs = [[] for _ in clusters]
     with harness.create_scratch_directory(options) as directory, ThreadPoolExecutor() as executor:
         cell_counts = [options.cells or options.cells_per_node * cluster.node_count for cluster in clusters]

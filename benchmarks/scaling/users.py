@@ -113,7 +113,7 @@ def measure_load(options, cluster, traffic, checker, repeat):
     small = [sample.status for sample in samples]
     assert sum(status.cubes.built for status in small + bulk) == len(stamps)
     hot = [sample for sample in samples if sample.rank == 0]
-    for status in bulk[-1], max(small, key=lambda status: status.progress.cells_moved):
+    for status in bulk[-1], max((item.status for item in hot), key=lambda status: status.progress.cells_moved):
         checker.check_job(cluster.client.get_job(status.job_id), traffic.requests[status.job_id])
     cluster.delete_results()
     measures = summarize_samples("idle", idle) | summarize_samples("loaded", samples)
@@ -147,7 +147,7 @@ def main():
     parser.add_argument("--idle-requests", type=int, default=30, help="sent one at a time before the load")
     parser.add_argument("--repeats", type=int, default=3, help="of the idle and the loaded phase")
     options = parser.parse_args()
-    cluster, checker = common.RunningCluster(options.config, options), common.create_checker(options)
+    cluster, checker = common.RunningCluster(options.config, options), common.CachingChecker(options)
     runs = []
     with harness.create_scratch_directory(options) as directory:
         request = common.create_request(options, directory, options.cells)

@@ -15,9 +15,10 @@ from nearcube.controller.job_run import GroupRun, JobRun
 from nearcube.controller.leader_state import LeaderState
 from nearcube.controller.node_loads import NodeLoads
 
-_MIN_QUEUE_SECONDS = 0.25  # Covers a commit and the next assignment.
+_MIN_QUEUE_SECONDS = 1.0  # Covers a commit and the next assignment.
 _MAX_QUEUE_SECONDS = 6.0  # Outlasts a controller failover.
-_MAX_QUEUE_DEPTH = 64  # Cells of one job for each worker.
+_INITIAL_QUEUE_DEPTH = 3  # Cells of one job for each worker, until the speed of the node is known.
+_MAX_QUEUE_DEPTH = 64
 _MIN_UNIT_CELLS = 8
 _REPLICA_MARGIN = 1.1  # A replica takes cells if their home would finish this many times later.
 _REORDERED_GROUPS = 4  # A node builds its last groups in the order that leaves its replicas most to take.
@@ -91,7 +92,7 @@ class BuildDispatcher:
         """Return the number of cells that node `name` may be assigned."""
         worker_count = self._loads.get_worker_count(name)
         if self._run.costs.finished_counts[name] < worker_count:
-            return 2 * worker_count
+            return _INITIAL_QUEUE_DEPTH * worker_count
         # Assigned cells cannot be balanced, so queues shrink towards the end of a job.
         seconds = min(max(self._remaining_seconds / 4, _MIN_QUEUE_SECONDS), _MAX_QUEUE_SECONDS)
         queue_length = math.ceil(seconds / self._loads.get_cell_interval(name))
