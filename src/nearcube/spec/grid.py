@@ -123,11 +123,6 @@ def select_groups(request: Request) -> list[CellGroup]:
     return _restrict_groups(groups, request) if request.cells or request.trial else groups
 
 
-def count_cells(request: Request) -> int:
-    """Return the number of cells that `request` selects, raising as `select_groups` does."""
-    return sum(len(group.cells) for group in select_groups(request))
-
-
 def compute_geobox_footprints(geoboxes: Sequence[GeoBox]) -> Geometries:
     """Return the outline of each GeoBox in EPSG:4326, as two polygons where it crosses the antimeridian."""
     # The vertex count depends on the GeoBox alone, so a cell has the same outline in every request.

@@ -8,6 +8,7 @@ MAX_CELL_COUNT = 100_000
 MAX_CELL_SIDE = 4096  # Pixels.
 MAX_BAND_COUNT = 64
 MAX_DAY_COUNT = 20_000  # About 54 years, the length of the Landsat record.
+MIN_YEAR, MAX_YEAR = 1678, 2261  # The range of datetime64[ns], the type of a cube's time axis.
 MAX_MASK_BUFFER = 1000.0  # Metres.
 MAX_REQUEST_BYTES = 64 * MIB  # JSON, with the region inline.
 MAX_PARAMS_BYTES = 64 << 10  # `model.params` is copied into every prediction stamp.

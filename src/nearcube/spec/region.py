@@ -44,8 +44,9 @@ class Region:
 @lru_cache(maxsize=256)
 def get_crs(definition: str) -> pyproj.CRS:
     """Return the geographic or projected CRS with the given EPSG name or WKT."""
-    # A PROJ string or a WKT extension could name a file on the machine that parses it.
-    is_supported = re.fullmatch(r"[\w:.]+|\s*[A-Z_]+\s*\[.*", definition, re.DOTALL)
+    # A PROJ string or a WKT extension could name a file on the machine that parses it. PROJ matches a
+    # plain word approximately: a misspelt name would select another CRS.
+    is_supported = re.fullmatch(r"\w+:[\w:.]+|\s*[A-Z_]+\s*\[.*", definition, re.DOTALL)
     if not is_supported or re.search(r"PARAMETERFILE|PROJ4_GRIDS|(init|grids|file)=(?!@null\s)", definition):
         raise InvalidRequestError(f"crs {definition[:60]!r} is not supported; give an EPSG code")
     try:

@@ -41,6 +41,8 @@ class DateRange(Section):
             raise ValueError(f"end {self.end} is before start {self.start}")
         if day_count > limits.MAX_DAY_COUNT:
             raise ValueError(f"the range has {day_count:,} days; the limit is {limits.MAX_DAY_COUNT:,}")
+        if self.start.year < limits.MIN_YEAR or self.end.year > limits.MAX_YEAR:
+            raise ValueError(f"the years must be from {limits.MIN_YEAR} to {limits.MAX_YEAR}")
         return self
 
 

@@ -93,6 +93,7 @@ def test_unreadable_file_is_refused(tmp_path, extension):
         ({"bbox": [4, 45, 3, 46]}, "west 4 greater than east 3"),
         ({"bbox": [3, 45, 4, 46], "crs": 999_999}, "unknown crs"),
         ({"bbox": [3, 45, 4, 46], "crs": "+proj=longlat +nadgrids=local.gsb"}, "not supported"),
+        ({"bbox": [3, 45, 4, 46], "crs": "latlon"}, "not supported"),
         ({"bbox": [1e8, 0, 1.1e8, 1], "crs": 32631}, "cannot be transformed"),
         ({"bbox": [0, 0, 1e300, 1], "crs": 32631}, "magnitude"),
         (shapely.LineString([(3, 45), (4, 46)]), "buffer lines"),

@@ -116,6 +116,7 @@ ALIAS_BOMB = "a0: &a0 x\n" + "".join(f"a{n}: &a{n} [{f'*a{n - 1}, ' * 9}]\n" for
         ("2024-01-01", "2024-02-30", "not a valid"),
         ("2024-01-01", "2025-01-01", "before start"),
         ("2024-01-01", "1024-01-01", "the limit is 20,000"),
+        ("2024", "9999", "the years must be"),
         ("[B04, B08]", "[]", "bands"),
         ("[600, 550]", "[600, 100000]", "grid.cell_size.1: .*4096"),
         ("resolution: 10", "resolution: 0", "grid.resolution"),
