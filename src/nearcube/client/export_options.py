@@ -1,17 +1,18 @@
 """Conversion of an export's arguments, and the files that they name, to an `ExportSpec`."""
 
 import os
+import sqlite3
 from collections.abc import Mapping
+from contextlib import closing
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any
 
 from nearcube.errors import InvalidRequestError
 from nearcube.exports.options import parse_options
 from nearcube.spec import limits
 from nearcube.spec.encoding import encode_canonical
-from nearcube.spec.stamps import ExportSpec
+from nearcube.spec.stamps import ExportFormat, ExportSpec
 
-ExportFormat = Literal["tif", "gpkg", "parquet", "csv", "stac"]
 _FORMATS: dict[str, ExportFormat] = {
     ".tif": "tif",
     ".tiff": "tif",
@@ -28,7 +29,23 @@ def select_format(path: Path, *inputs: object) -> ExportFormat:
         raise InvalidRequestError(f"{path} must be a file with one of the extensions {', '.join(_FORMATS)}")
     if any(isinstance(item, str | os.PathLike) and Path(item).resolve() == path.resolve() for item in inputs):
         raise InvalidRequestError(f"The output {path} is also an input, which it would overwrite")
-    return _FORMATS[path.suffix.lower()]
+    export_format = _FORMATS[path.suffix.lower()]
+    if export_format == "gpkg" and path.is_file() and path.stat().st_size:
+        _check_replaceable(path)
+    return export_format
+
+
+def _check_replaceable(path: Path) -> None:
+    """Refuse to replace a GeoPackage that no export wrote: GIS tools would add a layer to it instead."""
+    try:
+        with closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro", uri=True)) as database:
+            names = {name for (name,) in database.execute("SELECT table_name FROM gpkg_contents")}
+    except sqlite3.Error as error:
+        raise InvalidRequestError(f"{path} exists and is unreadable ({error}); select another path") from None
+    if names - {"fields", "samples"} != {"cells"}:
+        raise InvalidRequestError(
+            f"The export would delete the layers {', '.join(sorted(names))} of {path}; select another path"
+        )
 
 
 def create_export_spec(

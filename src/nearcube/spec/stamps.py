@@ -9,6 +9,8 @@ from nearcube.spec.recipe import Recipe
 # Increment when the same stamp would otherwise give different output.
 ALGORITHM_VERSION = 1
 
+ExportFormat = Literal["tif", "gpkg", "parquet", "csv", "stac"]
+
 
 class ModelSpec(Record, frozen=True):
     """A model and its arguments."""
@@ -46,7 +48,7 @@ class ExportSpec(Record, frozen=True):
     """A job-wide output."""
 
     job_id: str
-    format: Literal["tif", "gpkg", "parquet", "csv", "stac"]
+    format: ExportFormat
     options: dict[str, Any]  # Validated by `nearcube.exports`.
 
 

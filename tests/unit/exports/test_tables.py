@@ -119,3 +119,13 @@ def test_output_cannot_overwrite_the_fields_file(run_export, tmp_path):
     fields = write_fields(tmp_path, {"point": shapely.Point(12, 48)}, 4326)
     with pytest.raises(InvalidRequestError, match="also an input"):
         run_export(fields.name, REGION, predict_cell_number, fields=fields)
+
+
+def test_only_an_exported_geopackage_is_replaced(run_export, tmp_path):
+    farm_path = tmp_path / "farm.gpkg"
+    geopandas.GeoSeries([shapely.Point(12, 48)], crs=4326).to_file(farm_path, layer="fields")
+    with pytest.raises(InvalidRequestError, match="would delete the layers fields"):
+        run_export("farm.gpkg", REGION, predict_cell_number, fields=f"{farm_path}#fields")
+    assert run_export("a.gpkg", REGION, predict_cell_number) == run_export(
+        "a.gpkg", REGION, predict_cell_number
+    )
