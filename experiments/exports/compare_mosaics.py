@@ -13,8 +13,9 @@ import rasterio.shutil
 
 from nearcube.exports.mosaic import write_mosaic
 from nearcube.exports.options import ExportOptions
-from nearcube.exports.predictions import RASTER_FILE, PredictionSpool
+from nearcube.exports.predictions import PredictionSpool
 from nearcube.raster.cog import encode_cog
+from nearcube.spec.artifact_files import RASTER_FILE
 from nearcube.spec.cells import GeoBox
 from nearcube.spec.results import CellResult, Manifest, ObjectLocation
 from nearcube.storage.remote import FilePart, StreamedObject

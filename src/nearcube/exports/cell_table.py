@@ -7,8 +7,9 @@ import pyarrow
 import pyarrow.parquet
 import shapely
 
-from nearcube.exports.predictions import SAMPLES_FILE, VALUES_FILE, PredictionSpool
+from nearcube.exports.predictions import PredictionSpool
 from nearcube.exports.tables import create_table, join_tables
+from nearcube.spec.artifact_files import SAMPLES_FILE, VALUES_FILE
 from nearcube.spec.grid import compute_geobox_footprints
 from nearcube.spec.results import CellResult
 

@@ -14,7 +14,6 @@ from numpy.typing import NDArray
 from nearcube.errors import InvalidRequestError
 from nearcube.exports.options import ClassStyle, ExportOptions
 from nearcube.exports.predictions import (
-    RASTER_FILE,
     PredictionSpool,
     check_layer_names,
     merge_classes,
@@ -23,6 +22,7 @@ from nearcube.exports.predictions import (
 )
 from nearcube.exports.tables import create_table, join_tables
 from nearcube.models.pixels import find_pixels
+from nearcube.spec.artifact_files import RASTER_FILE
 from nearcube.spec.cells import GeoBox
 from nearcube.spec.grid import compute_geobox_footprints
 from nearcube.spec.region import Geometries, Indices, Region, load_region, merge_parts, project_region

@@ -16,8 +16,9 @@ from numpy.typing import NDArray
 from nearcube.errors import InvalidRequestError
 from nearcube.exports import mosaic_profile
 from nearcube.exports.options import ExportOptions
-from nearcube.exports.predictions import RASTER_FILE, PredictionSpool, get_transform, sort_by_priority
+from nearcube.exports.predictions import PredictionSpool, get_transform, sort_by_priority
 from nearcube.raster.cog import TILE_SIZE, RasterProfile, Tile, TileIndex, write_sparse_cog
+from nearcube.spec.artifact_files import RASTER_FILE
 from nearcube.spec.cells import GeoBox
 from nearcube.spec.region import project_features
 from nearcube.spec.request import Request

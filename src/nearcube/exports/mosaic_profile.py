@@ -13,13 +13,13 @@ from numpy.typing import NDArray
 from nearcube.errors import InvalidRequestError
 from nearcube.exports.options import ClassStyle, ExportOptions
 from nearcube.exports.predictions import (
-    CLASS_NAMES_TAG,
     PredictionSpool,
     check_layer_names,
     merge_classes,
     read_classes,
 )
 from nearcube.raster.cog import TILE_SIZE, RasterProfile
+from nearcube.spec.artifact_files import CLASS_NAMES_TAG
 from nearcube.spec.cells import GeoBox
 from nearcube.spec.results import CellResult
 

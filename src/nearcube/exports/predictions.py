@@ -11,14 +11,10 @@ import rasterio
 
 from nearcube.errors import InvalidRequestError
 from nearcube.exports.options import ClassStyle
+from nearcube.spec.artifact_files import CLASS_NAMES_TAG, RASTER_FILE
 from nearcube.spec.cells import GeoBox
 from nearcube.spec.results import CellResult, Manifest
 from nearcube.storage.remote import RemoteObjects
-
-RASTER_FILE = "prediction.tif"
-VALUES_FILE = "prediction.json"
-SAMPLES_FILE = "samples.parquet"
-CLASS_NAMES_TAG = "CLASS_NAMES"
 
 
 class PredictionSpool:

@@ -9,15 +9,15 @@ import shapely
 
 from nearcube.errors import InvalidRequestError
 from nearcube.exports.options import get_item_directory_name
-from nearcube.exports.predictions import RASTER_FILE, SAMPLES_FILE, VALUES_FILE, PredictionSpool
+from nearcube.exports.predictions import PredictionSpool
+from nearcube.spec.artifact_files import CUBE_DIRECTORY, RASTER_FILE, SAMPLES_FILE, VALUES_FILE
 from nearcube.spec.grid import compute_geobox_footprints
 from nearcube.spec.request import Request
 from nearcube.spec.results import Manifest
 
 _STAC_VERSION = "1.1.0"
-_CUBE_FILE = "cube.zarr"
 _MEDIA_TYPES = {
-    _CUBE_FILE: "application/vnd.zarr; version=3",
+    CUBE_DIRECTORY: "application/vnd.zarr; version=3",
     RASTER_FILE: "image/tiff; application=geotiff; profile=cloud-optimized",
     VALUES_FILE: "application/json",
     SAMPLES_FILE: "application/vnd.apache.parquet",
@@ -55,7 +55,7 @@ def write_stac(
     with path.open("wb") as file:
         file.write(msgspec.json.encode(collection) + b"\n")
         for cell, footprint in zip(cells, footprints, strict=True):
-            assets = {"cube": _create_asset(cell.cell_id, _CUBE_FILE, cell.cube_stamp)}
+            assets = {"cube": _create_asset(cell.cell_id, CUBE_DIRECTORY, cell.cube_stamp)}
             if name := prediction_files.get(cell.cell_id):
                 assets["prediction"] = _create_asset(cell.cell_id, name, cell.prediction_stamp)
             item = {

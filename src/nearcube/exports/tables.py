@@ -1,6 +1,5 @@
 """Arrow tables with a WKB "geometry" column in EPSG:4326, written as GeoPackage, GeoParquet or CSV."""
 
-import json
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -12,14 +11,9 @@ import pyarrow.parquet
 
 from nearcube.errors import InvalidRequestError
 from nearcube.models.labels import create_column
+from nearcube.spec.artifact_files import create_geoparquet_metadata
 
 _MAX_GEOPACKAGE_COLUMNS = 1998  # SQLite's limit, less the feature id and the geometry.
-# Without a "crs" member, GeoParquet means longitude and latitude on WGS 84.
-_GEOPARQUET_METADATA = {
-    "version": "1.0.0",
-    "primary_column": "geometry",
-    "columns": {"geometry": {"encoding": "WKB", "geometry_types": []}},
-}
 
 
 def create_table(rows: Sequence[Mapping[str, Any]]) -> pyarrow.Table:
@@ -69,7 +63,7 @@ def write_geopackage(path: Path, layer_name: str, reader: pyarrow.RecordBatchRea
 
 def write_parquet(path: Path, reader: pyarrow.RecordBatchReader) -> None:
     """Write GeoParquet."""
-    schema = reader.schema.with_metadata({"geo": json.dumps(_GEOPARQUET_METADATA)})
+    schema = reader.schema.with_metadata(create_geoparquet_metadata())
     with pyarrow.parquet.ParquetWriter(path, schema, compression="zstd") as writer:
         for batch in reader:
             writer.write(batch)

@@ -9,8 +9,9 @@ from nearcube.exports import cell_table, tables
 from nearcube.exports.field_statistics import create_field_table
 from nearcube.exports.mosaic import write_mosaic
 from nearcube.exports.options import ExportOptions, parse_options
-from nearcube.exports.predictions import SAMPLES_FILE, PredictionSpool
+from nearcube.exports.predictions import PredictionSpool
 from nearcube.exports.stac import write_stac
+from nearcube.spec.artifact_files import SAMPLES_FILE
 from nearcube.spec.request import parse_request
 from nearcube.spec.units import ExportUnit
 from nearcube.storage.remote import RemoteObjects

@@ -10,10 +10,8 @@ from numpy.typing import NDArray
 
 from nearcube.models.protocol import ModelContractError
 from nearcube.raster.cog import encode_cog
+from nearcube.spec.artifact_files import CLASS_NAMES_TAG, RASTER_FILE, VALUES_FILE
 from nearcube.spec.cells import GeoBox
-
-RASTER_FILE = "prediction.tif"
-VALUES_FILE = "prediction.json"
 
 
 def _convert_json_value(value: Any) -> Any:
@@ -128,5 +126,5 @@ def encode_prediction(result: Any, geobox: GeoBox) -> dict[str, bytes]:
         value: _parse_color(color)
         for value, color in _index_by_class(attributes.get("class_colors", ())).items()
     }
-    tags = {"CLASS_NAMES": msgspec.json.encode(class_names).decode()} if class_names else None
+    tags = {CLASS_NAMES_TAG: msgspec.json.encode(class_names).decode()} if class_names else None
     return {RASTER_FILE: encode_cog(values, geobox, nodata, layer_names, tags, colors or None)}

@@ -1,6 +1,5 @@
 """The "sample" model kind: the features of a cube at labelled points and polygons, as GeoParquet."""
 
-import json
 from pathlib import Path
 
 import msgspec
@@ -14,19 +13,13 @@ from nearcube.models.features import read_features
 from nearcube.models.labels import LABELS_FILE, Labels
 from nearcube.models.pixels import compute_centres, find_pixels
 from nearcube.models.protocol import ModelContractError
+from nearcube.spec.artifact_files import SAMPLES_FILE, create_geoparquet_metadata
 from nearcube.spec.cells import GeoBox
 from nearcube.spec.grid import compute_geobox_footprints
 from nearcube.spec.region import Indices, get_transformer, load_region, project_region
 from nearcube.spec.region_forms import WGS84, FeatureCollection
 from nearcube.spec.stamps import CubeStamp, ModelSpec
 
-SAMPLES_FILE = "samples.parquet"
-# Without a "crs" member, GeoParquet coordinates are WGS 84 longitude and latitude.
-_GEOPARQUET_METADATA = {
-    "version": "1.0.0",
-    "primary_column": "geometry",
-    "columns": {"geometry": {"encoding": "WKB", "geometry_types": ["Point"]}},
-}
 _SEARCH_MARGIN_DEGREES = 0.01
 
 
@@ -79,7 +72,7 @@ class Sampler:
                 **dict(zip(names, matrix, strict=True)),
                 "geometry": pyarrow.array(shapely.to_wkb(points), pyarrow.binary()),
             },
-            metadata={"geo": json.dumps(_GEOPARQUET_METADATA)},
+            metadata=create_geoparquet_metadata("Point"),
         )
         sink = pyarrow.BufferOutputStream()
         pyarrow.parquet.write_table(table, sink, compression="zstd")

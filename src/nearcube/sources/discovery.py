@@ -24,11 +24,10 @@ from nearcube.sources.stac import Item
 from nearcube.spec.recipe import Recipe
 from nearcube.spec.records import ImportRecord
 from nearcube.spec.request_values import suggest_name
-from nearcube.spec.scenes import Scene, pack_scene, unpack_scene
+from nearcube.spec.scenes import DAY_SECONDS, Scene, pack_scene, unpack_scene
 from nearcube.spec.source import Source
 
 MAX_GRANULE_COUNT = 2_500_000
-_DAY_SECONDS = 86_400
 _MAX_PROCESSINGS = 2  # Of an acquisition, on average: the limit that applies before they are compared.
 
 
@@ -105,7 +104,7 @@ class _SceneCollector:
         yield create_slices(self._area_parts, start, end, connection_count)
         footprints = [create_footprint(decode_imported_item(record)) for record in self._imports.values()]
         if len(parts := shapely.get_parts(np.array(footprints, object))):
-            yield create_slices(parts, start - _DAY_SECONDS, end + _DAY_SECONDS, connection_count)
+            yield create_slices(parts, start - DAY_SECONDS, end + DAY_SECONDS, connection_count)
 
     def add_listed_items(self, items: list[Item], document_url: str) -> None:
         """Add items of the archive, ignoring repeats. Thread-safe."""

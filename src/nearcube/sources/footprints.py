@@ -8,8 +8,8 @@ import shapely
 import shapely.affinity
 
 from nearcube.sources.stac import Item, get_text
+from nearcube.spec.scenes import DAY_SECONDS, SECONDS_PER_DEGREE
 
-SECONDS_PER_DEGREE = 240.0
 _MAX_SCENE_HEIGHT = 30.0  # Degrees. The long edges of a taller polygon do not cross the antimeridian.
 _WORLD = shapely.box(-180, -90, 180, 90)
 
@@ -71,4 +71,4 @@ def compute_acquisition_time(item: Item, footprint: shapely.Geometry) -> float:
     if len(text) > len("YYYY-MM-DD"):
         return parse_time(text)
     longitude: float = max(shapely.get_parts(footprint), key=shapely.area).centroid.x
-    return parse_time(text) + 43_200 - round(longitude) * SECONDS_PER_DEGREE
+    return parse_time(text) + DAY_SECONDS / 2 - round(longitude) * SECONDS_PER_DEGREE

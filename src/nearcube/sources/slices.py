@@ -9,7 +9,8 @@ from typing import NamedTuple
 import numpy as np
 import shapely
 
-from nearcube.sources.footprints import SECONDS_PER_DEGREE, parse_time
+from nearcube.sources.footprints import parse_time
+from nearcube.spec.scenes import DAY_SECONDS, SECONDS_PER_DEGREE
 
 Box = tuple[float, float, float, float]
 
@@ -17,7 +18,7 @@ Box = tuple[float, float, float, float]
 # footprints, and the choice between them must not depend on the region.
 AREA_MARGIN = 0.02
 _TIME_MARGIN = 3600
-_MIN_SLICE_SECONDS = 8 * 86_400
+_MIN_SLICE_SECONDS = 8 * DAY_SECONDS
 _MAX_BOX_COUNT = 64
 _MIN_SAVED_AREA = 3.0  # Square degrees, about three scenes for each pass, that justify another query.
 _MIN_BOX_SIDE = 0.005
@@ -66,7 +67,7 @@ def compute_time_range(start: datetime.date, end: datetime.date, area: shapely.G
         west, east = -190, 190
     return (
         int(parse_time(start.isoformat()) - east * SECONDS_PER_DEGREE) - _TIME_MARGIN,
-        int(parse_time(end.isoformat()) + 86_400 - west * SECONDS_PER_DEGREE) + _TIME_MARGIN,
+        int(parse_time(end.isoformat()) + DAY_SECONDS - west * SECONDS_PER_DEGREE) + _TIME_MARGIN,
     )
 
 

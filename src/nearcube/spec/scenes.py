@@ -8,6 +8,9 @@ from nearcube.spec.encoding import Record, decode, digest_value, encode
 
 Times = TypeVar("Times", bound=Any)
 
+DAY_SECONDS = 86_400
+SECONDS_PER_DEGREE = DAY_SECONDS / 360  # Of longitude, in mean solar time.
+
 # An imported file is a byte range of a stored object: "nearcube-object://<object id>/<offset>/<size>".
 IMPORT_SCHEME = "nearcube-object"
 
@@ -68,5 +71,5 @@ def unpack_scene(data: bytes) -> Scene:
 
 def compute_solar_day(time: Times, longitude: float) -> Times:
     """Return whole days since 1970-01-01 in mean solar time, for Unix `time` (a float or an array)."""
-    solar_day: Times = (time + longitude * 240.0) // 86400.0
+    solar_day: Times = (time + longitude * SECONDS_PER_DEGREE) // DAY_SECONDS
     return solar_day
