@@ -53,7 +53,8 @@ class ObjectCheck(Record, frozen=True):
     """`/internal/objects/check`. Before replying, the node removes itself from each bad copy's record."""
 
     object_ids: list[str] | None  # None checks every object on the node.
-    read_data: bool  # False checks presence and size only.
+    read_data: bool  # False checks presence and size only,
+    read_budget: int = 0  # except of the most recently modified copies that fit in this many bytes.
 
 
 class ObjectCheckResult(Record, frozen=True):
