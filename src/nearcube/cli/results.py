@@ -21,10 +21,14 @@ def download_job(
     job_id: JobArgument,
     directory: Annotated[Path, typer.Argument(metavar="DIR", file_okay=False)],
     predictions_only: Annotated[bool, typer.Option("--predictions-only", help="Skip the cubes.")] = False,
+    zarr_format: Annotated[
+        int, typer.Option(min=2, max=3, help="2 writes a file for each chunk, which GDAL 3.10 can read.")
+    ] = 3,
     as_json: JsonOption = False,
 ) -> None:
     """Save each done cell as DIR/<cell_id>. Run it again to resume."""
-    summary = Client().get_job(job_id).download(directory, predictions_only=predictions_only)
+    job = Client().get_job(job_id)
+    summary = job.download(directory, predictions_only=predictions_only, zarr_format=zarr_format)
     text = (
         f"Downloaded {summary.downloaded:,} cells ({format_bytes(summary.byte_count)}) to {directory}; "
         f"{summary.already_present:,} were already there and {summary.not_done:,} are not done."

@@ -20,6 +20,7 @@ from nearcube.storage.remote import RemoteObjects, StreamedObject
 
 _MAX_STREAM_COUNT = 32
 _PUBLICATION_INTERVAL = 0.1
+_GROUP_FILES = {2: "cube.zarr/.zgroup", 3: "cube.zarr/zarr.json"}  # By Zarr format.
 
 
 class DownloadSummary(Record, frozen=True):
@@ -34,9 +35,15 @@ class DownloadSummary(Record, frozen=True):
 
 
 def download_job(
-    locator: artifacts.ArtifactLocator, directory: Path, predictions_only: bool, progress: ProgressLine
+    locator: artifacts.ArtifactLocator,
+    directory: Path,
+    predictions_only: bool,
+    progress: ProgressLine,
+    zarr_format: int = 3,
 ) -> DownloadSummary:
     """Save each done cell as `directory/<cell_id>`. Cells that no node supplies raise an error at the end."""
+    if zarr_format not in _GROUP_FILES:
+        raise InvalidRequestError(f"zarr_format must be 2 or 3, not {zarr_format!r}")
     manifest = locator.refresh_manifest()
     done_cells = [cell for cell in manifest.cells if cell.state == "done"]
     if any(not (cell.prediction_stamp if predictions_only else cell.cube_stamp) for cell in done_cells):
@@ -44,8 +51,8 @@ def download_job(
             f"Job {manifest.job_id} has no {'predictions' if predictions_only else 'cubes'}"
         )
     with download_directory.open_staging_directory(directory) as staging_directory:
-        cells = _select_cells(manifest, directory, staging_directory, predictions_only)
-        transfer = _Transfer(locator.remote, progress)
+        cells = _select_cells(manifest, directory, staging_directory, predictions_only, zarr_format)
+        transfer = _Transfer(locator.remote, progress, zarr_format)
         transfer.stream_cells(cells, manifest.objects)
         for delay in artifacts.RETRY_DELAYS:
             if pending_cells := [cell for cell in cells if cell.pending_ids]:
@@ -63,7 +70,7 @@ def download_job(
 
 
 def _select_cells(
-    manifest: Manifest, directory: Path, staging_directory: Path, predictions_only: bool
+    manifest: Manifest, directory: Path, staging_directory: Path, predictions_only: bool, zarr_format: int
 ) -> list[StagedCell]:
     receipts = download_directory.read_receipts(directory, manifest)
     cells = []
@@ -78,6 +85,12 @@ def _select_cells(
         receipt = receipts.get(cell.cell_id) or Receipt(
             RECEIPT_VERSION, cell.cube_stamp, cell.prediction_stamp
         )
+        cube_files = receipt.file_sizes.get(cell.cube_stamp or "")
+        if cube_files and not predictions_only and _GROUP_FILES[zarr_format] not in cube_files:
+            raise ConflictError(
+                f"The cube in {cell_directory} is not in Zarr format {zarr_format}. "
+                "Nothing was changed; repeat the earlier format or use another directory."
+            )
         pending_ids = [
             object_id
             for object_id in (None if predictions_only else cell.cube_stamp, cell.prediction_stamp)
@@ -91,11 +104,12 @@ def _select_cells(
 class _Transfer:
     """Streams objects into staged cells, and meanwhile publishes the complete ones in batches."""
 
-    def __init__(self, remote: RemoteObjects, progress: ProgressLine) -> None:
+    def __init__(self, remote: RemoteObjects, progress: ProgressLine, zarr_format: int) -> None:
         self.byte_count = 0
         self.failure = "no node holds their artifacts, so retry the job"
         self._remote = remote
         self._progress = progress
+        self._zarr_format = zarr_format
         self._lock = threading.Lock()
         self._complete_cells: list[StagedCell] = []
         self._is_aborted = False
@@ -169,6 +183,11 @@ class _Transfer:
         except UnavailableError as error:
             self.failure = str(error)
             return
+        if prefix and self._zarr_format == 2:
+            from nearcube.client.zarr_v2 import convert_cube  # Other downloads do not import NumPy.
+
+            sizes = convert_cube(cell.staged_directory / download_directory.get_staged_name(prefix))
+            file_sizes = {prefix + name: size for name, size in sizes.items()}
         with self._lock:
             cell.receipt.file_sizes[streamed.location.id] = file_sizes
             cell.pending_ids.remove(streamed.location.id)

@@ -144,13 +144,22 @@ class Job:
         return read_remote_prediction(self._locator, cell_id)
 
     def download(
-        self, directory: str | os.PathLike[str], *, predictions_only: bool = False, progress: bool = True
+        self,
+        directory: str | os.PathLike[str],
+        *,
+        predictions_only: bool = False,
+        zarr_format: int = 3,
+        progress: bool = True,
     ) -> DownloadSummary:
-        """Save each cell that is done as `directory/<cell_id>`. Calling it again resumes."""
+        """Save each cell that is done as `directory/<cell_id>`. Calling it again resumes.
+
+        Use `zarr_format` 2 for readers without sharded Zarr v3, such as GDAL 3.10. It is not the default
+        because it takes a file for each band and time step; see journal/exports.md.
+        """
         from nearcube.client.download import download_job
 
         with closing(ProgressLine(progress)) as line:
-            return download_job(self._locator, Path(directory), predictions_only, line)
+            return download_job(self._locator, Path(directory), predictions_only, line, zarr_format)
 
     def export(self, path: str | os.PathLike[str], *, progress: bool = True, **options: Any) -> ExportSummary:
         """Compute a job-wide output on the cluster and save it at `path`, whose extension selects the format.

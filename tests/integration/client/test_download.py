@@ -7,8 +7,11 @@ import subprocess
 import sys
 
 import geopandas
+import numpy as np
 import pystac
 import pytest
+import rasterio
+import xarray
 from rio_cogeo import cog_validate
 
 from nearcube.client import artifacts
@@ -149,3 +152,20 @@ def test_reads_survive_one_dead_node_and_fail_without_any(
         assert not any((tmp_path / "none").iterdir())
     finally:
         deployment.cluster.start()
+
+
+def test_zarr_v2_download_opens_in_gdal_and_resumes(job, tmp_path):
+    cell = job.list_cells()[0]
+    cube_directory = tmp_path / cell.cell_id / "cube.zarr"
+    job.download(tmp_path, zarr_format=2)
+    expected_files = read_tree(tmp_path)
+    next(cube_directory.glob("B04/*.0.0")).unlink()
+    with pytest.raises(ConflictError, match="not in Zarr format 3"):
+        job.download(tmp_path)
+    assert job.download(tmp_path, zarr_format=2).downloaded == 1
+    assert read_tree(tmp_path) == expected_files
+
+    expected = job.open_cube(cell.cell_id).B04
+    np.testing.assert_allclose(xarray.open_zarr(cube_directory, chunks=None).B04, expected, rtol=1e-6)
+    with rasterio.open(f'ZARR:"{cube_directory}":/B04') as dataset:
+        assert (dataset.crs.to_epsg(), tuple(dataset.bounds)) == (cell.geobox.epsg, cell.geobox.bounds)

@@ -1,6 +1,7 @@
 """Cubes and predictions as other tools read them."""
 
 import pickle
+import shutil
 
 import numpy as np
 import pytest
@@ -11,6 +12,7 @@ import xarray
 from msgspec.structs import replace
 from rio_cogeo import cog_validate
 
+from nearcube.client.zarr_v2 import convert_cube
 from nearcube.raster.cog import encode_cog
 from nearcube.raster.dataset import open_cube
 from nearcube.spec.cells import GeoBox
@@ -22,6 +24,7 @@ from tests.support.rasters import (
     create_raster,
     create_recipe,
     create_scene,
+    extract_zarr,
     open_with_xarray,
     read_stored_values,
 )
@@ -48,6 +51,25 @@ def test_rioxarray_finds_place_and_time(cube_path, consolidated):
     assert cube.time.dt.strftime("%F").values.tolist() == [f"2024-0{month}-01" for month in range(3, 8)]
     assert 0.1 < cube.B04.mean() < 0.4
     assert cube.B04[-1].isnull().all()
+
+
+def test_zarr_v2_is_the_same_dataset_in_xarray_and_gdal(cube_path, tmp_path):
+    directory = shutil.copytree(extract_zarr(cube_path), tmp_path / "cube.zarr")
+    convert_cube(directory)
+    for consolidated in (True, False):
+        cube = xarray.open_zarr(directory, chunks=None, zarr_format=2, consolidated=consolidated)
+        xarray.testing.assert_identical(cube, open_with_xarray(cube_path))
+    for name, expected in read_stored_values(cube_path).items():
+        with rasterio.open(f'ZARR:"{directory}":/{name}') as dataset:
+            assert (dataset.crs.to_epsg(), dataset.transform) == (32632, get_transform(CELL.geobox))
+            assert dataset.scales[0] == cube[name].encoding.get("scale_factor", 1)
+            np.testing.assert_array_equal(dataset.read(masked=True).astype(float).filled(np.nan), expected)
+
+
+def test_zarr_v2_cube_may_have_no_time_step(tmp_path):
+    directory = extract_zarr(build_object(tmp_path, create_recipe(), []))
+    convert_cube(directory)
+    assert xarray.open_zarr(directory, chunks=None).B04.values.shape == (0, 70, 85)
 
 
 def test_open_cube_equals_open_zarr(cube_path):
