@@ -69,7 +69,7 @@ class StacServer:
         parameters = request.parameters
         items = [item for item in self.items if not self.is_filtering or _matches(item, parameters)]
         start = int(parameters.get("offset", 0))
-        end = start + min(int(parameters["limit"]), self.page_size)
+        end = start + min(int(parameters.get("limit", 10)), self.page_size)
         page = {"type": "FeatureCollection", "features": items[start:end], "links": []}
         if self.is_counting:
             page["numberMatched"] = len(items)
@@ -97,7 +97,7 @@ class StacServer:
 
 def _matches(item, parameters):
     start, end = map(datetime.datetime.fromisoformat, parameters["datetime"].split("/"))
-    bbox = parameters["bbox"]
+    bbox = parameters.get("bbox", WORLD.bounds)
     west, south, east, north = map(float, bbox.split(",") if isinstance(bbox, str) else bbox)
     assert -180 <= west <= east <= 180
     time = datetime.datetime.fromisoformat(item["properties"]["datetime"])

@@ -3,6 +3,7 @@
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from urllib.parse import urldefrag
 
 import msgspec
 import shapely
@@ -105,7 +106,9 @@ def collect_results(run: JobRun) -> JobResults:
             if cause := granule_failures.pop(item.id, None):
                 cell_ids = cell_ids_by_granule[item.id]
                 missing_granules.append(
-                    MissingGranule(scene.item_id, item.asset, item.href, cause.reason, cell_ids)
+                    MissingGranule(
+                        scene.item_id, item.asset, urldefrag(item.href).url, cause.reason, cell_ids
+                    )
                 )
                 if cause.reason == "source_changed":
                     name = f"{scene.key}/{item.asset}"

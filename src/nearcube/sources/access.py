@@ -2,7 +2,10 @@
 
 from collections.abc import Mapping
 from posixpath import basename
+from typing import Any
 from urllib.parse import unquote, urlsplit
+
+import msgspec
 
 from nearcube.sources.connections import ArchivePool
 from nearcube.sources.credentials import OAuthSession, TokenCache, read_secret, request_sas_token
@@ -16,6 +19,7 @@ from nearcube.sources.hrefs import (
     resolve_remote_href,
     select_href,
 )
+from nearcube.sources.item_lookup import read_item_page
 from nearcube.sources.responses import describe_url, open_response, read_document
 from nearcube.sources.s3 import S3Signer
 from nearcube.sources.stac import Document
@@ -89,7 +93,9 @@ class ArchiveAccess:
         return append_query(remove_credentials(url), token)
 
     def _sign_from_item(self, url: str, document_url: str, item_id: str, asset: str) -> str:
-        urls = self._signed_urls.get_value(document_url, lambda: self._read_signed_urls(document_url))
+        urls = self._signed_urls.get_value(
+            document_url, lambda: self._read_signed_urls(document_url, item_id)
+        )
         signed_url = urls.get((item_id, asset), url)
         # Providers reuse an item id after reprocessing, and the new file is not the planned version.
         if basename(urlsplit(signed_url).path) != basename(urlsplit(url).path):
@@ -98,17 +104,23 @@ class ArchiveAccess:
             )
         return signed_url
 
-    def _read_signed_urls(self, document_url: str) -> tuple[dict[tuple[str, str], str], float]:
+    def _read_document(self, document_url: str, body: dict[str, Any] | None) -> Document:
+        url, headers = self._add_credentials(
+            document_url, {"Content-Type": "application/json"} if body else {}
+        )
+        method, data = ("POST", msgspec.json.encode(body)) if body else ("GET", None)
+        with open_response(self._pool, method, url, headers, data) as response:
+            return read_document(response, document_url, Document)
+
+    def _read_signed_urls(self, document_url: str, item_id: str) -> tuple[dict[tuple[str, str], str], float]:
         """Return the hrefs of an item or ItemCollection by item id and asset key, and their lifetime."""
-        url, headers = self._add_credentials(document_url, {})
-        with open_response(self._pool, "GET", url, headers) as response:
-            document = read_document(response, document_url, Document)
+        items = read_item_page(self._read_document, document_url, item_id)
         try:
             return {
                 (str(item.id), key): resolve_remote_href(
                     select_href(item.decode_asset(key), self._s3_settings), document_url
                 )
-                for item in document.features or [document]
+                for item in items
                 for key in item.assets
             }, _SIGNED_URL_LIFETIME
         except ValueError as error:

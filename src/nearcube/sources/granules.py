@@ -1,7 +1,6 @@
 """Reduction of a STAC item to the versioned granules that a recipe reads."""
 
 from collections.abc import Mapping
-from urllib.parse import quote, urlsplit
 
 import blake3
 import msgspec
@@ -10,6 +9,7 @@ from msgspec.structs import replace
 from nearcube.errors import InvalidRequestError
 from nearcube.sources.hrefs import create_signing_href, remove_credentials, resolve_remote_href, select_href
 from nearcube.sources.imports import DERIVED_PROPERTY
+from nearcube.sources.item_lookup import create_lookup_url
 from nearcube.sources.profiles.base import Conversion, Profile
 from nearcube.sources.stac import Asset, Item
 from nearcube.spec.recipe import Recipe
@@ -146,9 +146,8 @@ class ItemReducer:
         if remove_credentials(url) == url:
             return url
         item_id, document_url = str(self._item.id), self._item_url
-        if not self._item.get_links("self") and not urlsplit(document_url).path.endswith("json"):
-            path = f"collections/{quote(self._source.collection, safe='')}/items/{quote(item_id, safe='')}"
-            document_url = f"{(self._source.url or '').rstrip('/')}/{path}"
+        if not self._item.get_links("self"):
+            document_url = create_lookup_url(document_url, self._source.collection, self._item)
         return create_signing_href(url, document_url, item_id, key)
 
     def _get_conversion(

@@ -115,16 +115,23 @@ def test_presigned_href_is_stored_unsigned_and_signed_again_from_its_item(server
     assert ArchiveAccess(server.create_source()).authorize(href)[0].endswith("X-Amz-Signature=fresh")
 
 
+@pytest.mark.parametrize("method", ["GET", "POST"])
+def test_presigned_href_is_signed_again_by_an_api_that_has_only_a_search(server, method):
+    server.methods, server.page_size = (method,), 2
+    server.items = [create_item(name, href=f"/{name}.tif?sig=secret") for name in "abc"]
+    href = list_scenes(server.create_source())[-1].bands[0].href
+    assert ArchiveAccess(server.create_source()).authorize(href)[0] == f"{server.url}/c.tif?sig=secret"
+
+
 def test_presigned_alternate_is_signed_again_only_while_it_names_the_planned_file(server):
     def create_signed_item(name):
         alternate = {"https": {"href": f"{server.url}/{name}?sig=secret"}}
         return create_item("a", href="s3://bucket/a.tif", alternate=alternate)
 
-    item = server.files["/collections/c/items/a"] = create_signed_item("a_v1.tif")
-    server.items, access = [item], ArchiveAccess(server.create_source())
+    server.items, access = [create_signed_item("a_v1.tif")], ArchiveAccess(server.create_source())
     href = list_scenes(server.create_source())[0].bands[0].href
     assert access.authorize(href)[0] == f"{server.url}/a_v1.tif?sig=secret"
-    server.files["/collections/c/items/a"] = create_signed_item("a_v2.tif")
+    server.items = [create_signed_item("a_v2.tif")]
     access.invalidate()
     with pytest.raises(ArchiveResponseError, match="now names another file"):
         access.authorize(href)
@@ -142,7 +149,7 @@ def test_error_omits_the_signature_of_a_redirect(server):
 def test_hrefs_that_differ_only_in_their_token_stay_distinct(server):
     item = create_item("a")
     item["assets"] = {key: {"href": f"/download?token={key}-secret"} for key in ("red", "nir")}
-    server.items, server.files["/collections/c/items/a"] = [item], item
+    server.items = [item]
     (scene,) = list_scenes(server.create_source(), bands=["red", "nir"])
     access = ArchiveAccess(server.create_source())
     assert "secret" not in repr(scene)
