@@ -11,6 +11,8 @@ from nearcube.cluster.member.protocol import MemberStatus
 from nearcube.errors import ConflictError, InvalidRequestError, UnavailableError
 from nearcube.spec.encoding import decode, encode
 
+_QUORUM_LOSS_DELAY = 5.0  # Seconds in which a member notices that the others have stopped.
+
 
 class MemberClient:
     """Calls the members in `configuration` with the credentials that lie beside it."""
@@ -37,9 +39,15 @@ class MemberClient:
         with ThreadPoolExecutor() as executor:
             return list(executor.map(self._get_status, self._urls))
 
+    def _get_states(self) -> dict[str, protocol.MemberState]:
+        return {status.name: status.state for status in self.get_statuses()}
+
     def recover_without(self, absent_names: Sequence[str]) -> list[MemberStatus]:
         """Recover the catalog without `absent_names`, which must be exactly the unreachable members."""
-        states = {status.name: status.state for status in self.get_statuses()}
+        states = self._get_states()
+        if "serving" in states.values() and 2 * list(states.values()).count("unreachable") > len(states):
+            time.sleep(_QUORUM_LOSS_DELAY)
+            states = self._get_states()
         if "serving" in states.values():
             raise ConflictError("The catalog has a quorum and needs no recovery")
         unreachable_names = {name for name, state in states.items() if state == "unreachable"}
@@ -61,7 +69,7 @@ class MemberClient:
 
     def remove_member(self, name: str) -> None:
         """Remove the stopped member `name` from etcd's voters."""
-        states = {status.name: status.state for status in self.get_statuses()}
+        states = self._get_states()
         if states.get(name, "unreachable") != "unreachable":
             raise ConflictError(f"The member {name} is running and would rejoin; stop it first")
         serving_names = [member_name for member_name, state in states.items() if state == "serving"]
