@@ -1,5 +1,6 @@
 """Per-pixel prediction with a scikit-learn or ONNX model."""
 
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, Literal
 
@@ -48,10 +49,12 @@ class TabularModel:
 
     def _check_order(self, names: tuple[str, ...]) -> None:
         trained_names = self._estimator.feature_names
-        if names != trained_names and sorted(names) == sorted(trained_names):
+        # The features of another year differ in their dates only.
+        bands = ([name.rpartition("_")[0].lower() for name in items] for items in (names, trained_names))
+        if _is_reordered(names, trained_names) or _is_reordered(*bands):
             raise ModelContractError(
                 f"model.features is not in the order of training, which starts with {trained_names[0]}; "
-                "remove model.features to use that order"
+                "list them in that order, or remove model.features"
             )
 
     def predict_cube(self, cube: xarray.Dataset, stamp: CubeStamp) -> dict[str, bytes]:
@@ -84,12 +87,22 @@ class TabularModel:
         )
         array.attrs = {
             "nodata": nodata,
-            "class_names": text_classes or self._params.class_names,
-            "class_colors": self._params.class_colors,
+            "class_names": text_classes or self._index_styles(self._params.class_names, text_classes),
+            "class_colors": self._index_styles(self._params.class_colors, text_classes),
         }
         if template.size == len(self._estimator.classes) > 1:
             array = array.assign_coords(layer=list(self._estimator.classes))
         return encode_prediction(array, stamp.geobox)
+
+    def _index_styles(self, styles: list[str] | dict[str, str], text_classes: list[str]) -> dict[Any, str]:
+        """Return names or colours by pixel value. A list with an element for each class is in their order."""
+        if isinstance(styles, dict):
+            values = {label: value for value, label in enumerate(text_classes)}
+            return {values.get(key, key): style for key, style in styles.items()}
+        classes = self._estimator.classes
+        if len(styles) == len(classes) and not any(isinstance(label, str) for label in classes):
+            return dict(zip(classes, styles, strict=True))
+        return dict(enumerate(styles))
 
     def _get_text_classes(self, template: NDArray[Any]) -> list[str]:
         """Return the labels in the order of their pixel values if the model predicts text, and else []."""
@@ -110,6 +123,10 @@ class TabularModel:
         if values and min(values) >= 0 and max(values) < 255:
             return np.uint8, 255
         return np.int32, np.iinfo(np.int32).min
+
+
+def _is_reordered(names: Sequence[str], expected_names: Sequence[str]) -> bool:
+    return names != expected_names and sorted(names) == sorted(expected_names)
 
 
 def _encode_outputs(outputs: NDArray[Any], text_classes: list[str], dtype: type[np.generic]) -> NDArray[Any]:

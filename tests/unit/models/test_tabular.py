@@ -84,6 +84,30 @@ def test_regressor_uses_declared_order_and_fill_value(load_estimator, cube_path,
     np.testing.assert_allclose(values.data[1:, 0], expected, atol=1e-4)
 
 
+@pytest.mark.parametrize(
+    ("labels", "params", "expected_names"),
+    [
+        ((1, 2), {"class_names": ["maize", "wheat"]}, {"1": "maize", "2": "wheat"}),
+        ((1, 2), {"class_names": ["none", "maize", "wheat"]}, {"0": "none", "1": "maize", "2": "wheat"}),
+        (("m", "w"), {"class_colors": {"w": "#ebc850"}}, {"0": "m", "1": "w"}),
+    ],
+)
+def test_class_styles_follow_the_classes(load_estimator, cube_path, labels, params, expected_names):
+    estimator = LogisticRegression().fit(TRAINING_MATRIX, np.where(TRAINING_LABELS == "maize", *labels))
+    model = load_estimator(estimator, features=FEATURE_NAMES, params=params)
+    assert predict_pixels(model, cube_path)[2] == expected_names
+
+
+def test_swapped_bands_of_another_year_are_refused(load_estimator, cube_path):
+    table = pandas.DataFrame(
+        TRAINING_MATRIX, columns=[name.replace("2024", "2023") for name in FEATURE_NAMES]
+    )
+    estimator = LogisticRegression().fit(table, TRAINING_LABELS)
+    assert load_estimator(estimator, features=["B04", "B08"]).predict(cube_path)
+    with pytest.raises(ModelFailure, match="order of training"):
+        load_estimator(estimator, features=["B08", "B04"]).predict(cube_path)
+
+
 def test_invalid_features_are_refused(load_estimator, cube_path):
     named = LogisticRegression().fit(
         pandas.DataFrame(TRAINING_MATRIX, columns=FEATURE_NAMES), TRAINING_LABELS
