@@ -12,6 +12,7 @@ from nearcube.spec.source import Source
 _SEPARATORS = "_.- "
 _TIME = re.compile(r"(?<!\d)((?:19|20)\d\d)([-_.]?)(0[1-9]|1[0-2])\2([0-3]\d)(?:T(\d{6}))?(?!\d)")
 _PRODUCT_NAME = re.compile(r"S2[A-Z]_|L[COTE]0\d_")
+_SAFE_QUALITY_MASKS = ("MSK_DETFOO_", "MSK_QUALIT_")  # Their names end with a band, too.
 _BAND_PATTERNS = {
     "sentinel-2-l2a": [r"(?:B\d\d|B8A|SCL)_[126]0m"],
     "landsat-c2-l2": [r"SR_B\d"],
@@ -54,7 +55,7 @@ class FileNameParser:
     def parse_path(self, path: Path, root: Path) -> FileName | None:
         """Parse `path`, using directory names from `root` down. Return None if it names no known asset."""
         asset, remainder = self._split_stem(path.stem)
-        if asset is None:
+        if asset is None or path.name.startswith(_SAFE_QUALITY_MASKS):
             return None
         directories = [name.removesuffix(".SAFE") for name in (root.name, *path.relative_to(root).parts[:-1])]
         names = [*directories, remainder] if remainder else directories

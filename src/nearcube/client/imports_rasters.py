@@ -64,8 +64,11 @@ def inspect_raster(path: Path) -> RasterInfo:
     with rasterio.Env(GDAL_PAM_ENABLED="NO", GDAL_GEOREF_SOURCES="INTERNAL"), _open_raster(path) as dataset:
         internal_georeferencing = _get_georeferencing(dataset)
     with _open_raster(path) as dataset:
-        if not dataset.crs or dataset.transform.is_identity:
-            raise InvalidRequestError(f"{path} has no CRS or no transform, in the file or in a sidecar")
+        crs = dataset.crs
+        if not (crs and (crs.is_geographic or crs.is_projected)) or dataset.transform.is_identity:
+            raise InvalidRequestError(
+                f"{path} has no CRS (geographic or projected) or no transform, in the file or in a sidecar"
+            )
         if dataset.driver == "GTiff" or not _has_codestream_end(path):
             dataset.read(window=Window(dataset.width - 1, dataset.height - 1, 1, 1))  # The last block.
         bands = list(map(_describe_band, dataset.descriptions, dataset.scales, dataset.offsets))

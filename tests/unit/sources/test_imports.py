@@ -178,6 +178,17 @@ def test_names_of_files_without_stac(store, tmp_path, source, name, expected_id,
     )
 
 
+def test_quality_masks_of_a_safe_product_are_not_bands(store, tmp_path):
+    for name in (
+        "IMG_DATA/T32TPR_20240601T101031_B04_10m",
+        "QI_DATA/MSK_DETFOO_B04",
+        "QI_DATA/MSK_QUALIT_B04",
+    ):
+        write_raster(tmp_path / f"S2A_MSIL2A_20240601T101031_N0510_R022_T32TPR.SAFE/{name}.tif", 1)
+    store.import_path(SENTINEL2, tmp_path)
+    assert (store.summary.asset_keys, store.summary.skipped["unused"]) == ({"B04": 1}, 2)
+
+
 def test_red_of_another_origin_is_no_offset_evidence(store, tmp_path, server):
     item_id, properties = "S2A_32TPR_20240601_0_L2A", {"earthsearch:boa_offset_applied": False}
     server.items, source = [create_item(item_id, properties=properties)], server.create_source()
@@ -205,6 +216,7 @@ def truncate_file(path):
         (lambda path: write_raster(path / "a_20240601.tif", 1), "1 files belong to no band"),
         (lambda path: write_raster(path / "S2A_MSIL1C_20240601_B04.tif", 1), "Level-1"),
         (lambda path: write_raster(path / "a_20240601_B04.tif", 1, crs=None), "has no CRS"),
+        (lambda path: write_raster(path / "a_20240601_B04.tif", 1, crs='LOCAL_CS["site"]'), "has no CRS"),
         (lambda path: write_raster(path / "a_20240601_B04.tif", 0.1, dtype="float32"), "of float32"),
         (lambda path: write_raster(path / "a_20240601_B04.tif", 1, count=3), "has 3 band"),
         (lambda path: truncate_file(write_raster(path / "a_20240601_B04.tif", 1)), "not a complete"),
