@@ -19,6 +19,7 @@ from nearcube.sources.transfer_file import ByteRange, GranuleError, RemoteFile, 
 from nearcube.sources.transfer_http import ArchiveConnection, Timing
 from nearcube.sources.transfer_limits import ConcurrencyLimit, LinkEstimate
 from nearcube.sources.transfer_queue import FairQueue, Ticket
+from nearcube.sources.transfer_spool import NullSpool
 from nearcube.spec.records import ArchiveState
 from nearcube.spec.source import Source
 
@@ -27,6 +28,7 @@ logger = logging.getLogger(__name__)
 STALL_TIMEOUT = 20.0  # Seconds without a byte.
 _MIN_STALL_TIMEOUT = 2.0
 MAX_ATTEMPTS = 8  # Failures of one transfer without progress, while the archive serves others.
+_FAILURES_BEFORE_CONTROL = 4
 _FIRST_RETRY_DELAY = 0.02
 _MAX_RETRY_DELAY = 5.0
 _MAINTENANCE_INTERVAL = 0.1
@@ -47,6 +49,10 @@ class _Transfer:
     seen_success_count: int = 0
     furthest_position: int = 0
     choose_end: Callable[[], int] | None = None
+    is_control: bool = (
+        False  # Asks once for a byte of a file that was served, to tell a bad file from an outage.
+    )
+    control: asyncio.Task[None] | None = None
 
 
 class ArchiveClient:
@@ -65,6 +71,7 @@ class ArchiveClient:
         self._threads = ThreadPoolExecutor(_MAX_THREADS, "transfer")
         self._maintenance: asyncio.Task[None] | None = None
         self._success_count = 0
+        self._last_served_href = ""
         self._paused_until = 0.0
         self._throttled_until = 0.0
         self._last_fault = ""  # Empty if the archive has served a request since.
@@ -78,6 +85,8 @@ class ArchiveClient:
 
     def set_connection_count(self, connection_count: int) -> None:
         """Change this node's share of the connections. Idle sockets above it are closed at once."""
+        if connection_count and not self._limit.maximum:
+            self.link = LinkEstimate()  # The link may have changed since the last fill.
         self._limit.maximum = connection_count
         self._dispatch()
 
@@ -109,6 +118,8 @@ class ArchiveClient:
                 connection, attempt = self._running[transfer]
                 connection.abort()
                 await asyncio.wait([attempt])
+            if transfer.control and transfer.control.cancel():
+                await asyncio.wait([transfer.control])
 
     async def close(self) -> None:
         """Release the sockets and threads, after every `fetch_range` has ended."""
@@ -158,6 +169,10 @@ class ArchiveClient:
             self._idle_connections.append(connection)
         if transfer.result.done():
             pass
+        elif transfer.is_control:
+            if error is None:
+                self._record_success()
+            _finish_transfer(transfer, None)
         elif isinstance(error, TransferFault):
             self._handle_fault(transfer, error)
         elif error is not None:
@@ -167,6 +182,7 @@ class ArchiveClient:
         else:
             self._record_success()
             self.link.record_timing(attempt.result())
+            self._last_served_href = transfer.file.href
             if transfer.byte_range.position < (transfer.byte_range.end or 0):
                 self._enqueue(transfer)  # The server limits the length of a range.
             else:
@@ -205,6 +221,7 @@ class ArchiveClient:
             self._paused_until = max(self._paused_until, now + delay)
         if fault.kind in ("outage", "denied"):
             self._breaker.record_failure(str(fault))
+            self._start_control(transfer)
         if not is_file_fault:
             self._last_fault = str(fault)
             pause_seconds = min(fault.retry_after, 2 * self.source.outage_timeout)
@@ -221,6 +238,13 @@ class ArchiveClient:
             self._enqueue(transfer)  # The breaker paces the probes.
         else:
             asyncio.get_running_loop().call_later(delay, self._enqueue, transfer)
+
+    def _start_control(self, transfer: _Transfer) -> None:
+        is_due = transfer.failure_count >= _FAILURES_BEFORE_CONTROL and self._last_served_href
+        if is_due and not any(other.is_control for other in self._unfinished):
+            file = RemoteFile(self._last_served_href, NullSpool(), (b"",))
+            control = _Transfer(file, ByteRange(0, 1, 0), transfer.ticket, is_control=True)
+            transfer.control = asyncio.create_task(self._run_transfer(control))
 
     def _create_timeout_error(self, cause: str) -> GranuleError:
         timeout = self.source.outage_timeout
@@ -259,7 +283,7 @@ class ArchiveClient:
                             bytes_per_second=self.link.bytes_per_second,
                             request_seconds=self.link.request_seconds,
                         )
-                        await self._breaker.publish_state(state, force=not is_active)
+                        await self._breaker.publish_state(state, is_idle=not is_active)
                 elif not self._running:
                     has_work = bool(self._unfinished) and now >= self._paused_until
                     await self._breaker.coordinate_probe(has_work, self._start_next_attempt)
@@ -272,7 +296,7 @@ class ArchiveClient:
 def _finish_transfer(transfer: _Transfer, error: BaseException | None) -> None:
     if transfer.result.done():
         return
-    if error is None:
+    if error is None or transfer.is_control:
         transfer.result.set_result(None)
     else:
         transfer.result.set_exception(error)

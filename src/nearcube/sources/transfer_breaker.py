@@ -21,7 +21,7 @@ _PROBE_FRACTION = 0.05
 _MIN_PROBE_INTERVAL = 0.25
 _MAX_PROBE_INTERVAL = 10.0
 _ABANDONED_PROBE_TIMEOUT = 25.0  # Longer than a stalled request, so the probing node must have died.
-_PUBLISH_INTERVAL = 3.0
+_PUBLISH_INTERVAL = 1.0
 
 
 class CircuitBreaker:
@@ -79,13 +79,20 @@ class CircuitBreaker:
             if is_due and await self._write_outage(shared, self._node_name):
                 start_probe()
 
-    async def publish_state(self, state: ArchiveState, force: bool = False) -> None:
-        """Write the `state` of a closed breaker, if it changed or was last written long ago."""
+    async def publish_state(self, state: ArchiveState, is_idle: bool) -> None:
+        """Write the `state` of a closed breaker, if it changed or was last written long ago.
+
+        A node that `is_idle` withdraws `request_seconds`, on which the next fill's allocation would depend.
+        """
         now = time.monotonic()
-        if force or state.state != self._published_state or now - self._published_at > _PUBLISH_INTERVAL:
-            if state.bytes_per_second is None and (entry := await self._catalog.get_entry(self._key)):
-                known_rate = decode(entry.value, ArchiveState).bytes_per_second
-                state = replace(state, bytes_per_second=known_rate)
+        if is_idle or state.state != self._published_state or now - self._published_at > _PUBLISH_INTERVAL:
+            if entry := await self._catalog.get_entry(self._key):
+                shared = decode(entry.value, ArchiveState)
+                state = replace(
+                    state,
+                    bytes_per_second=state.bytes_per_second or shared.bytes_per_second,
+                    request_seconds=None if is_idle else state.request_seconds or shared.request_seconds,
+                )
             await self._catalog.commit({}, {self._key: encode(state)})
             if self.opened_at is None:
                 self._published_state, self._published_at = state.state, now

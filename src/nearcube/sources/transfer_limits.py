@@ -9,6 +9,7 @@ _SUCCESSES_PER_INCREASE = 8
 _MAX_SUCCESSES_PER_INCREASE = 4096
 _FAILED_INCREASE_FACTOR = 32
 _SAMPLE_COUNT = 32
+_DURATION_SAMPLE_COUNT = 128
 _MIN_BANDWIDTH_SAMPLE_BYTES = 256 << 10  # A smaller body may arrive together with its headers.
 _ASSUMED_BYTES_PER_SECOND = 10e6
 _MAX_USEFUL_BYTES_PER_SECOND = 60e6  # Every fetched byte is also decoded, at about this rate.
@@ -64,6 +65,7 @@ class LinkEstimate:
 
     def __init__(self) -> None:
         self._timings: deque[Timing] = deque(maxlen=_SAMPLE_COUNT)
+        self._durations: deque[float] = deque(maxlen=_DURATION_SAMPLE_COUNT)
         self._rates: deque[float] = deque(maxlen=_SAMPLE_COUNT)
 
     @property
@@ -73,12 +75,8 @@ class LinkEstimate:
 
     @property
     def request_seconds(self) -> float | None:
-        """Mean duration of a request, or None before the first."""
-        return (
-            statistics.fmean(timing.latency + timing.body_seconds for timing in self._timings)
-            if self._timings
-            else None
-        )
+        """Mean duration of a request, or None while the samples may be only masks and headers."""
+        return statistics.fmean(self._durations) if len(self._durations) == _DURATION_SAMPLE_COUNT else None
 
     @property
     def request_cost_bytes(self) -> int:
@@ -91,5 +89,6 @@ class LinkEstimate:
     def record_timing(self, timing: Timing) -> None:
         """Add the measurements of one request."""
         self._timings.append(timing)
+        self._durations.append(timing.latency + timing.body_seconds)
         if timing.byte_count >= _MIN_BANDWIDTH_SAMPLE_BYTES and timing.body_seconds > 0:
             self._rates.append(timing.byte_count / timing.body_seconds)

@@ -60,3 +60,14 @@ class Spool:
             with suppress(FileNotFoundError):
                 os.unlink(self.path)
         self.data, self.is_on_disk = None, False
+
+
+class NullSpool(Spool):
+    """Drops what is written."""
+
+    def __init__(self) -> None:
+        super().__init__("")
+
+    @contextmanager
+    def open_writer(self, file_size: int | None) -> Iterator[Callable[[int, bytes | memoryview], None]]:
+        yield lambda offset, chunk: None

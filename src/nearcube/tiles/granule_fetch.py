@@ -126,7 +126,7 @@ class GranuleFetch:
             await self._fetch_whole_file()
 
     def _is_small(self, size: int) -> bool:
-        return size <= SMALL_FILE_BYTES or size <= self._archive.link.request_cost_bytes
+        return size <= SMALL_FILE_BYTES or 2 * size <= self._archive.link.request_cost_bytes
 
     def _choose_prefix_size(self) -> int:
         """Return a size that covers all of a file that may be small, and otherwise only the header."""

@@ -7,12 +7,12 @@ from functools import cache, partial
 
 from nearcube.catalog import keys
 from nearcube.catalog.interface import Catalog, Entry
+from nearcube.catalog.retry import retry_unavailable
 from nearcube.errors import NearcubeError, UnavailableError
 from nearcube.service.peers import PeerSession, check_response, translate_peer_errors
 from nearcube.spec.encoding import decode, encode
 from nearcube.spec.records import NodeRecord
 from nearcube.spec.settings import NodeSettings
-from nearcube.storage.records import retry_unavailable
 from nearcube.tiles import messages
 from nearcube.tiles.batching import Batcher
 from nearcube.tiles.messages import Delivery, DeliveryStatus, InventoryQuery, PackListing

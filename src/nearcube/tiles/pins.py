@@ -4,9 +4,9 @@ from typing import NamedTuple
 
 from nearcube.catalog import keys
 from nearcube.catalog.interface import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS, Catalog
+from nearcube.catalog.retry import retry_unavailable
 from nearcube.errors import UnavailableError
 from nearcube.spec.encoding import Record, decode, encode
-from nearcube.storage.records import retry_unavailable
 from nearcube.tiles.batching import Batcher
 from nearcube.tiles.peers import TilePeers
 

@@ -177,6 +177,18 @@ async def test_one_bad_file_does_not_stop_the_others(server, create_client, fetc
     bad.cancel()
 
 
+@pytest.mark.parametrize("status", [403, 500])
+async def test_last_bad_file_is_not_taken_for_an_outage(
+    server, create_client, fetch_file, monkeypatch, status
+):
+    monkeypatch.setattr("nearcube.sources.transfer._MAX_RETRY_DELAY", 0.02)
+    server.intercept = lambda exchange: exchange.name == "bad" and exchange.set_response(status)
+    client = create_client()
+    await fetch_file(client)
+    with pytest.raises(GranuleError, match=rf"HTTP {status}, in \d+ attempts"):
+        await asyncio.wait_for(fetch_file(client, "bad"), 60)
+
+
 async def test_retry_after_pauses_every_slot(server, create_client, fetch_file):
     times = []
 
