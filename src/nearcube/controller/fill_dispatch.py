@@ -14,7 +14,7 @@ from nearcube.spec.encoding import digest_bytes
 _SCENES_PER_UNIT = 4
 # Scenes of one job queued on a fetching node, for each connection or worker, whichever are more.
 _QUEUE_DEPTH = 6
-_SLOW_QUEUE_DEPTH = 2
+_SLOW_QUEUE_DEPTH = 3  # For each connection.
 # Ingest takes about a quarter of a core for each 20 MB/s connection, so a node can serve several.
 # A scene uses one node's connections only, so with fewer for each node, some idle at the end of a fill.
 _CONNECTIONS_PER_NODE = 4
@@ -77,7 +77,7 @@ def _dispatch_archive_fills(
     state: LeaderState, run: JobRun, fills: Generator[_Fill, None, None], scene_counts: Counter[str]
 ) -> None:
     source = state.view.sources.get(run.plan.source)
-    if source is None or not run.fill_queues[False]:
+    if source is None or source.name in state.paused_sources or not run.fill_queues[False]:
         return
     nodes = state.membership.schedulable_nodes
     held: dict[str, int] = {}
@@ -91,10 +91,16 @@ def _dispatch_archive_fills(
     allocation = allocate_connections(
         source.max_connections, held, {name: nodes[name].worker_count for name in names}, is_archive_fast
     )
-    # A scene takes a slow archive many seconds. Small units and short queues then keep the nodes level.
-    queue_depth, unit_size = (_QUEUE_DEPTH, _SCENES_PER_UNIT) if is_archive_fast else (_SLOW_QUEUE_DEPTH, 1)
+    # A scene takes a slow archive many seconds. Small units and short queues then keep the nodes level, and
+    # limit the wait of a small job for a scene that a bulk job has claimed.
+    unit_size = _SCENES_PER_UNIT if is_archive_fast else 1
     depths = {
-        name: queue_depth * max(count, nodes[name].worker_count) + unit_size
+        name: unit_size
+        + (
+            _QUEUE_DEPTH * max(count, nodes[name].worker_count)
+            if is_archive_fast
+            else _SLOW_QUEUE_DEPTH * count
+        )
         for name, count in allocation.items()
         if not state.membership.is_backing_off(name)
     }
