@@ -11,7 +11,10 @@ from nearcube.catalog.connect import open_catalog
 from nearcube.catalog.limits import split_writes
 from nearcube.spec.encoding import encode
 from nearcube.spec.records import ObjectRecord
+from nearcube.storage import node_records
 from tests.support.storage import StorageNode
+
+node_records.MAX_SCANNED_RECORDS = sys.maxsize  # Measures the scan, without a leader.
 
 
 async def measure_start(directory, record_count):

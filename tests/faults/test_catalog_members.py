@@ -8,7 +8,7 @@ import time
 import psutil
 import pytest
 
-from nearcube.catalog.connect import retry_until_available
+from nearcube.catalog.retry import retry_unavailable
 from tests.support.cluster import wait_until
 from tests.support.members import start_member_cluster
 
@@ -85,7 +85,7 @@ def append_torn_record(path):
 def test_last_write_before_a_power_cut_survives(tmp_path):
     """No later write flushes the commit index, so every log holds the write as uncommitted."""
     with start_member_cluster(tmp_path, writer_count=0) as cluster:
-        cluster.run(retry_until_available(cluster.workload.write_key))
+        cluster.run(retry_unavailable(cluster.workload.write_key))
         cluster.kill_members(*cluster.names)
         for name in cluster.names:
             append_torn_record(max(cluster.get_data_directory(name).rglob("*.wal"), key=os.path.getmtime))
@@ -129,7 +129,7 @@ def test_power_cut_during_a_join_also_destroys_a_voters_disk(cluster, step):
 
 def test_log_of_a_learner_is_recovered_when_no_other_is_left(tmp_path):
     with start_member_cluster(tmp_path, writer_count=0) as cluster:
-        cluster.run(retry_until_available(cluster.workload.write_key))
+        cluster.run(retry_unavailable(cluster.workload.write_key))
         *voters, learner = cluster.names
         cluster.kill_members(learner)
         has_died = cluster.arm_failpoint("before_promote")

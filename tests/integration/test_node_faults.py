@@ -64,6 +64,16 @@ def assert_correct(job, request, archive):
     assert list_differences(job.open_cube(cell.cell_id), expected) == []
 
 
+def submit_with_failpoint(cluster, client, archive, request, file_name):
+    client.collect_garbage(evict_tiles=True)
+    archive.set_conditions(outage=True)  # Holds the build until the job's own metadata is committed.
+    job = client.submit(request)
+    wait_until(lambda: job.get_status().state == "running")
+    (cluster.directory.parent / file_name).touch()
+    archive.set_conditions(outage=False)
+    return job
+
+
 def list_files(cluster, pattern):
     return [path for name in NODES for path in cluster.get_data_directory(name).glob(pattern)]
 
@@ -130,12 +140,7 @@ def test_a_worker_killed_in_the_middle_of_a_2_gb_cube_leaves_nothing_reusable(cl
 )
 def test_a_crash_during_a_commit_rebuilds_no_durable_cube(cluster, client, archive, failpoint, is_durable):
     request = create_request()
-    client.collect_garbage(evict_tiles=True)
-    archive.set_conditions(outage=True)  # Holds the build until the job's own metadata is committed.
-    job = client.submit(request)
-    wait_until(lambda: job.get_status().state == "running")
-    (cluster.directory.parent / f"{failpoint}.kill").touch()
-    archive.set_conditions(outage=False)
+    job = submit_with_failpoint(cluster, client, archive, request, f"{failpoint}.kill")
     wait_until(lambda: not cluster.get_pids().keys() >= set(NODES))
     cube_id = job.list_cells()[0].cube_stamp
     attempts = {path.suffix[1:] for path in list_files(cluster, f"objects/*/{cube_id}.*")}
@@ -146,6 +151,24 @@ def test_a_crash_during_a_commit_rebuilds_no_durable_cube(cluster, client, archi
     location = job.get_manifest().objects[cube_id]
     assert (location.attempt in attempts) == is_durable
     assert len(list_files(cluster, f"objects/*/{cube_id}.{location.attempt}")) == 2
+
+
+def test_a_peer_paused_during_the_second_copy_only_delays_the_commit(cluster, client, archive):
+    request = create_request()
+    job = submit_with_failpoint(cluster, client, archive, request, "copy.staged.stop")
+    daemons = [psutil.Process(cluster.get_pids()[name]) for name in NODES]
+    (peer,) = wait_until(lambda: [daemon for daemon in daemons if daemon.status() == psutil.STATUS_STOPPED])
+    try:
+        wait_until(lambda: "down" in [node["state"] for node in client.get_cluster_status()["nodes"]])
+        (cell,) = job.list_cells()
+        assert cell.state not in ("done", "failed") and not job.get_manifest().objects
+        assert len(list_files(cluster, f"objects/*/{cell.cube_stamp}.*")) == 1
+    finally:
+        os.killpg(peer.pid, signal.SIGCONT)
+    assert_correct(job, request, archive)
+    location = job.get_manifest().objects[cell.cube_stamp]
+    assert len(location.urls) == len(list_files(cluster, f"objects/*/{location.id}.{location.attempt}")) == 2
+    assert client.verify_objects(job.id)["damaged"] == []
 
 
 def test_a_new_model_is_not_blamed_for_a_flipped_bit_in_its_cube(cluster, client, archive, tmp_path):

@@ -53,6 +53,10 @@ class Catalog(ABC):
         """Yield pages of the entries whose key starts with `prefix`."""
         return self.scan_range(prefix, prefix + "\U0010ffff")
 
+    async def read_prefix(self, prefix: str) -> list[Entry]:
+        """Return the entries of `scan_prefix` as one list."""
+        return [entry async for page in self.scan_prefix(prefix) for entry in page]
+
     @abstractmethod
     async def commit(self, conditions: Mapping[str, int], writes: Mapping[str, bytes | None]) -> int | None:
         """Apply `writes` (None deletes) if each key in `conditions` has that revision (0 means absent).

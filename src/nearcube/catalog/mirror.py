@@ -1,15 +1,12 @@
 """Keeping a local copy of a key prefix up to date."""
 
-import asyncio
 import logging
 from collections.abc import AsyncIterator
 
 from nearcube.catalog.interface import Catalog, CompactedError, Entry
-from nearcube.errors import UnavailableError
+from nearcube.catalog.retry import retry_unavailable
 
 logger = logging.getLogger(__name__)
-
-_RETRY_DELAY = 0.2
 
 
 async def follow_prefix(catalog: Catalog, prefix: str) -> AsyncIterator[tuple[bool, list[Entry]]]:
@@ -19,13 +16,8 @@ async def follow_prefix(catalog: Catalog, prefix: str) -> AsyncIterator[tuple[bo
     An outage only delays the next item. A change that the snapshot already holds is not repeated.
     """
     while True:
-        try:
-            revision = await catalog.get_revision()
-            snapshot = [entry async for page in catalog.scan_prefix(prefix) for entry in page]
-        except UnavailableError as error:
-            logger.warning("Cannot read the catalog prefix %r: %s", prefix, error)
-            await asyncio.sleep(_RETRY_DELAY)
-            continue
+        revision = await retry_unavailable(catalog.get_revision)
+        snapshot = await retry_unavailable(catalog.read_prefix, prefix)
         newer_revisions = {entry.key: entry.revision for entry in snapshot if entry.revision > revision}
         yield True, snapshot
         del snapshot

@@ -6,7 +6,7 @@ import secrets
 from nearcube.catalog import keys
 from nearcube.catalog.interface import Catalog
 from nearcube.catalog.mirror import follow_prefix
-from nearcube.errors import AuthenticationError
+from nearcube.errors import AuthenticationError, UnavailableError
 from nearcube.spec.encoding import decode, digest_bytes
 from nearcube.spec.records import TokenRecord
 
@@ -30,10 +30,12 @@ class TokenTable:
         self._catalog = catalog
         self._cluster_token = cluster_token.encode()
         self._values: dict[str, bytes] = {}
+        self._is_bootstrapped = False
 
     async def run(self) -> None:
         """Follow the creation and revocation of tokens until cancelled."""
         async for is_snapshot, entries in follow_prefix(self._catalog, keys.TOKENS):
+            self._is_bootstrapped |= bool(entries)
             if is_snapshot:
                 self._values.clear()
             for entry in entries:
@@ -52,6 +54,9 @@ class TokenTable:
         key = get_token_key(token)
         if key in self._values:
             return decode(self._values[key], TokenRecord)
+        self._is_bootstrapped = self._is_bootstrapped or bool(await self._catalog.read_prefix(keys.TOKENS))
+        if not self._is_bootstrapped:
+            raise UnavailableError("The cluster is starting, and has not registered its first token yet")
         # Not cached: the watch may deliver the token's revocation before this read returns.
         entry = await self._catalog.get_entry(key)
         if entry is None:

@@ -1,7 +1,8 @@
 """The first records of a catalog: its format version and the administrator token of client.toml."""
 
 from nearcube.catalog import keys
-from nearcube.catalog.connect import FORMAT_VERSION, open_catalog, retry_until_available
+from nearcube.catalog.connect import FORMAT_VERSION, open_catalog
+from nearcube.catalog.retry import retry_unavailable
 from nearcube.cluster.configuration import ClusterConfiguration
 from nearcube.cluster.credentials import ADMIN_TOKEN_KEY_FILE, Credentials
 from nearcube.cluster.daemon_settings import create_catalog_settings
@@ -16,9 +17,7 @@ async def bootstrap_catalog(configuration: ClusterConfiguration, credentials: Cr
     token_writes = {marker_key: b"", token_key: encode(TokenRecord(user="admin", role="admin"))}
     catalog = await open_catalog(create_catalog_settings(configuration, credentials))
     try:
-        await retry_until_available(
-            lambda: catalog.commit({keys.FORMAT: 0}, {keys.FORMAT: encode(FORMAT_VERSION)})
-        )
-        await retry_until_available(lambda: catalog.commit({marker_key: 0}, token_writes))
+        await retry_unavailable(catalog.commit, {keys.FORMAT: 0}, {keys.FORMAT: encode(FORMAT_VERSION)})
+        await retry_unavailable(catalog.commit, {marker_key: 0}, token_writes)
     finally:
         await catalog.close()

@@ -13,7 +13,7 @@ from prometheus_client import Gauge
 from nearcube.catalog.connect import open_catalog
 from nearcube.catalog.tokens import TokenTable
 from nearcube.controller import planner, status_page
-from nearcube.controller.api import administration, queries, sources, submission
+from nearcube.controller.api import administration, internal, queries, sources, submission
 from nearcube.controller.api.routing import LeaderRouter
 from nearcube.controller.election import LeadershipLostError, acquire_leadership, send_heartbeats
 from nearcube.controller.leader import Leader
@@ -49,14 +49,11 @@ async def run_controller(settings: ControllerSettings) -> None:
     tokens, peers = TokenTable(catalog, settings.cluster_token), PeerSession(settings)
     router = LeaderRouter(settings.name, peers)
     application = create_application(tokens.authenticate, public_routes=status_page.PUBLIC_ROUTES)
+    application.on_response_prepare.append(router.add_controllers_header)
     status_page.add_routes(application)
-    for method, path, handler in (
-        *submission.ROUTES,
-        *queries.ROUTES,
-        *sources.ROUTES,
-        *administration.ROUTES,
-    ):
-        application.router.add_route(method, path, router.wrap_handler(handler))
+    for module in submission, queries, sources, administration, internal:
+        for method, path, handler in module.ROUTES:
+            application.router.add_route(method, path, router.wrap_handler(handler))
     for name, description, measure in _GAUGES:
         _register_gauge(router, name, description, measure)
     server = await start_server(application, settings)

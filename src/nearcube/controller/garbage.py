@@ -18,8 +18,7 @@ async def collect_garbage(state: LeaderState, evict_tiles: bool) -> dict[str, in
     deleted_count = 0
     async with state.roots.start_collection() as protected_ids:
         root_ids = await _list_job_roots(state, list(state.view.jobs.values()))
-        async for page in state.view.catalog.scan_prefix(keys.IMPORTS):
-            root_ids.update(*(decode(entry.value, ImportRecord).object_ids for entry in page))
+        root_ids |= await read_import_ids(state)
         unsaved_root_ids = set(root_ids)
         for items in state.view.objects.iterate_pages():
             unsaved_root_ids.difference_update(item.id for item in items)
@@ -44,6 +43,14 @@ async def collect_garbage(state: LeaderState, evict_tiles: bool) -> dict[str, in
 def list_metadata_ids(job: JobRecord) -> list[str]:
     """Return the ids of the objects that the record of `job` names."""
     return list(filter(None, (job.request, job.bundle, job.plan, job.results, job.status.output)))
+
+
+async def read_import_ids(state: LeaderState) -> set[str]:
+    """Return the ids of the objects that hold imported files."""
+    object_ids: set[str] = set()
+    async for page in state.view.catalog.scan_prefix(keys.IMPORTS):
+        object_ids.update(*(decode(entry.value, ImportRecord).object_ids for entry in page))
+    return object_ids
 
 
 async def _list_job_roots(state: LeaderState, jobs: list[JobRecord]) -> set[str]:

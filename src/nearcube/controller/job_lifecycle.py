@@ -6,11 +6,12 @@ import time
 from typing import NamedTuple
 
 import msgspec
-import zstandard
 from msgspec.structs import replace
 
 from nearcube.catalog import keys
 from nearcube.catalog.interface import Entry
+from nearcube.catalog.reports import decode_failures
+from nearcube.catalog.retry import retry_unavailable
 from nearcube.controller import planner
 from nearcube.controller.job_results import JobResults, collect_results, count_failures, get_job_status
 from nearcube.controller.job_run import JobRun
@@ -19,18 +20,20 @@ from nearcube.controller.leader_state import ExportRun, LeaderState
 from nearcube.controller.placement import place_groups, take_inventory
 from nearcube.controller.plan import Plan
 from nearcube.controller.planning import Planning
-from nearcube.controller.reports import FailureBatch
 from nearcube.controller.verification import check_presence
 from nearcube.errors import InvalidRequestError, OutOfSpaceError, UnavailableError
 from nearcube.spec.encoding import decode, digest_value, encode
 from nearcube.spec.records import JobRecord
 from nearcube.spec.results import FINAL_JOB_STATES, CellCounts, CellResult, FailureReason, JobStatus
 from nearcube.spec.stamps import ALGORITHM_VERSION, ExportSpec, ExportStamp
-from nearcube.spec.units import ExportUnit
+from nearcube.spec.units import CellFailure, ExportUnit
 
 logger = logging.getLogger(__name__)
 
 _RETRY_INTERVAL = 0.5
+_MAX_UNEXPECTED_ERRORS = 3  # A planner process may have been killed, or one node may be defective.
+# The cells of an aborted job repeat the end of its error, within a total number of characters.
+_MAX_TOTAL_MESSAGE_LENGTH = 16 << 20
 
 
 class _Abort(NamedTuple):
@@ -80,21 +83,36 @@ class JobLifecycle:
             view.listeners.remove(observe_entries)
 
     async def _supervise_job(self, job_id: str) -> None:
-        state = self._state
+        state, error_count = self._state, 0
         while (job := state.view.jobs.get(job_id)) and job.status.state not in FINAL_JOB_STATES:
             try:
                 await (self._run_export(job) if job.status.kind == "export" else self._run_build(job))
             except (UnavailableError, OutOfSpaceError) as error:
                 logger.warning("Job %s is delayed: %s", job_id, error)
-                await asyncio.sleep(_RETRY_INTERVAL)
+                if job.cancel_requested and not self._can_list_cells(job):
+                    await self._finish_without_results(job_id, _CANCELLED)
+                else:
+                    await asyncio.sleep(_RETRY_INTERVAL)
             except Exception as error:  # One job's defect must not stop the others.
-                logger.exception("Job %s failed", job_id)
-                await self._finish_without_results(job_id, _Abort("worker_crashed", str(error)))
-        state.runs.pop(job_id, None)
-        state.exports.pop(job_id, None)
+                logger.exception("Job %s raised an unexpected error", job_id)
+                if (error_count := error_count + 1) >= _MAX_UNEXPECTED_ERRORS:
+                    await self._finish_without_results(job_id, _Abort("worker_crashed", str(error)))
+                else:
+                    await asyncio.sleep(_RETRY_INTERVAL)
+        for table in state.runs, state.exports, state.job_errors:
+            table.pop(job_id, None)
         del self._cancellations[job_id]
         if not self._cancellations:
             state.held_scenes.clear()
+        if job and job.status.failures:
+            await retry_unavailable(self._store.delete_failures, job_id)
+
+    def _can_list_cells(self, job: JobRecord) -> bool:
+        """Return whether `job` has cells, and the object that lists them is loaded or may become readable."""
+        state = self._state
+        item = state.view.objects.get_object(job.plan or job.request)
+        is_lost = item is None or state.membership.is_object_lost(item)
+        return job.status.kind != "export" and (job.status.job_id in state.runs or not is_lost)
 
     async def _run_build(self, job: JobRecord) -> None:
         state, job_id = self._state, job.status.job_id
@@ -118,6 +136,8 @@ class JobLifecycle:
         while not run.is_finished and not abort:
             if self._cancellations[job_id].is_set():
                 abort = _CANCELLED
+            elif job_id in state.job_errors:
+                abort = _Abort("worker_crashed", state.job_errors[job_id])
             elif run.plan.source not in state.view.sources:
                 abort = _Abort("invalid_request", f"Source {run.plan.source!r} was removed")
             elif run.unplaced_groups and state.membership.schedulable_nodes and state.membership.is_settled:
@@ -166,22 +186,21 @@ class JobLifecycle:
 
     async def _load_run(self, run: JobRun) -> None:
         state = self._state
-        for entry in await self._read_failure_entries(run.job_id):
-            for group_index, failure in decode(zstandard.decompress(entry.value), FailureBatch):
+        for entry in await self._store.read_failure_entries(run.job_id):
+            for group_index, failure in decode_failures(entry.value):
                 run.record_failure(run.groups[group_index], failure)
         state.runs[run.job_id] = run
         await state.refresh_run(run)
         run.is_loaded = True
         state.scheduler_wakeup.set()
 
-    async def _read_failure_entries(self, job_id: str) -> list[Entry]:
-        pages = self._state.view.catalog.scan_prefix(f"{keys.FAILURES}{job_id}/")
-        return [entry async for page in pages for entry in page]
-
     async def _finish_job(self, job_id: str, results: JobResults, abort: _Abort | None) -> None:
         if abort:
+            message = abort.message[-(_MAX_TOTAL_MESSAGE_LENGTH // len(results.cells)) :]
             cells = [
-                cell if cell.state in ("done", "failed") else replace(cell, state="failed", **abort._asdict())
+                cell
+                if cell.state in ("done", "failed")
+                else replace(cell, state="failed", reason=abort.reason, message=message)
                 for cell in results.cells
             ]
             results = replace(results, cells=cells)
@@ -193,9 +212,6 @@ class JobLifecycle:
             lambda job, results_id: replace(job, results=results_id, status=status),
         )
         logger.info("Job %s is %s", job_id, status.state)
-        if status.failures:
-            entries = await self._read_failure_entries(job_id)
-            await self._state.leadership.commit_batches({entry.key: None for entry in entries})
 
     async def _finish_without_results(
         self, job_id: str, abort: _Abort | None, output: str | None = None
@@ -244,6 +260,8 @@ class JobLifecycle:
                 if item and not state.membership.up_nodes.keys().isdisjoint(item.record.nodes):
                     return await self._finish_without_results(job_id, None, export.object_id)
                 await state.scheduler_pass.wait()
+                if job_id in state.job_errors:
+                    export.failure = CellFailure(0, "worker_crashed", state.job_errors[job_id])
         failure = export.failure
         await self._finish_without_results(
             job_id, _Abort(failure.reason, failure.message) if failure else _CANCELLED

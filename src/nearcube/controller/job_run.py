@@ -176,7 +176,7 @@ class JobRun:
         counts: Counter[str] = Counter()
         queued: Counter[str] = Counter()
         replicas: Counter[str] = Counter()
-        shown_mask = -1 if self._is_resumed else group.done_mask
+        shown_mask = -1 if self._is_resumed and not self.is_prefetch else group.done_mask
         group.done_mask = group.unbuilt_mask = group.running_mask = 0
         for planned, records in self._read_saved_records(group, objects, membership):
             bit = 1 << planned.cell.index
@@ -185,7 +185,8 @@ class JobRun:
             holders = [[name for name in record.nodes if name in membership.up_nodes] for record in records]
             if planned.cell.index in group.failures:
                 continue
-            if len(records) == len(planned.artifact_ids) and (all(holders) or shown_mask & bit):
+            is_saved = len(records) == len(planned.artifact_ids)
+            if (is_saved and all(holders)) or ((is_saved or self.is_prefetch) and shown_mask & bit):
                 group.done_mask |= bit
             if group.done_mask & bit or not all(holders):
                 continue  # An artifact whose nodes are all down is neither reusable nor lost yet.
@@ -201,7 +202,7 @@ class JobRun:
         self._refresh_tiles(group)
         if ready_mask := group.unbuilt_mask & ~group.waiting_mask & ~group.running_mask:
             if self.is_prefetch:
-                group.done_mask = ready_mask
+                group.done_mask |= ready_mask
             elif group.tiles.node is not None:
                 queued[group.tiles.node] |= ready_mask
                 for name, cell_mask in group.tile_replicas.items():

@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable, Collection, Mapping
 
 from nearcube.catalog import keys
+from nearcube.catalog.interface import Entry
 from nearcube.controller.job_results import JobResults, collect_results
 from nearcube.controller.leader_state import LeaderState
 from nearcube.errors import ConflictError, NotFoundError, UnavailableError
@@ -38,10 +39,10 @@ class JobStore:
     def is_unsettled(self, job: JobRecord) -> bool:
         """Return whether the cell states of `job` are not to be shown yet.
 
-        Either this leader has not derived them, or the job is being cancelled: a cell that commits after
+        Either this leader has not derived them, or the job is being aborted: a cell that commits after
         the final results are collected is failed in them, so it must never have been shown as done.
         """
-        if job.cancel_requested:
+        if job.cancel_requested or job.status.job_id in self._state.job_errors:
             return job.status.state not in FINAL_JOB_STATES
         run = self._state.runs.get(job.status.job_id)
         return job.status.state == "running" and not (run and run.is_loaded)
@@ -98,6 +99,15 @@ class JobStore:
         while (updated := update(self.get_job(job_id))) != jobs[job_id]:
             if await self._state.leadership.commit({key: encode(updated)}, {key: jobs.revisions[job_id]}):
                 return
+
+    async def read_failure_entries(self, job_id: str) -> list[Entry]:
+        """Return the batches of cell failures that were recorded while `job_id` ran."""
+        return await self._state.view.catalog.read_prefix(f"{keys.FAILURES}{job_id}/")
+
+    async def delete_failures(self, job_id: str) -> None:
+        """Delete the failure batches of the final job `job_id`, whose results repeat them."""
+        entries = await self.read_failure_entries(job_id)
+        await self._state.leadership.commit_batches({entry.key: None for entry in entries})
 
     async def attach_metadata(
         self,

@@ -1,9 +1,10 @@
 """What the tasks of one leader term share. All of it is discarded when the term ends."""
 
 import asyncio
+import logging
 from collections import defaultdict
-from collections.abc import AsyncIterator, Collection
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Collection, Iterator
+from contextlib import asynccontextmanager, contextmanager
 from dataclasses import dataclass, field
 
 from nearcube.controller.assignments import UnitTable
@@ -15,6 +16,8 @@ from nearcube.controller.view import CatalogView
 from nearcube.service.process_pool import ProcessPool
 from nearcube.spec.records import NodeRecord
 from nearcube.spec.units import CellFailure, ExportUnit
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass
@@ -74,6 +77,7 @@ class LeaderState:
     replica_count: int
     runs: dict[str, JobRun] = field(default_factory=dict)
     exports: dict[str, ExportRun] = field(default_factory=dict)
+    job_errors: dict[str, str] = field(default_factory=dict)  # By job id: why the job must be aborted.
     units: UnitTable = field(default_factory=UnitTable)
     # By node: the keys of the scenes of which it may hold tiles. Cleared when no job is live.
     held_scenes: defaultdict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
@@ -81,9 +85,20 @@ class LeaderState:
     group_holders: defaultdict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
     # Placed groups whose tiles have no second copy, with their job's id.
     uncopied_groups: dict[GroupRun, str] = field(default_factory=dict)
+    paused_sources: set[str] = field(default_factory=set)  # These get no new fetch units.
     roots: RootGuard = field(default_factory=RootGuard)
     scheduler_wakeup: asyncio.Event = field(default_factory=asyncio.Event)
     scheduler_pass: asyncio.Event = field(default_factory=asyncio.Event)  # Pulsed after each pass.
+
+    @contextmanager
+    def isolate_job(self, job_id: str) -> Iterator[None]:
+        """Abort `job_id`, and no other job, if the block raises. The block must not call other services."""
+        try:
+            yield
+        except Exception as error:
+            if job_id not in self.job_errors and (job_id in self.runs or job_id in self.exports):
+                logger.exception("Aborting job %s", job_id)
+                self.job_errors[job_id] = f"{type(error).__name__}: {error}"
 
     def get_eligible_nodes(self, run: JobRun) -> dict[str, NodeRecord]:
         """Return the schedulable nodes, without those that were full for `run` unless all were."""

@@ -10,6 +10,7 @@ from nearcube.controller.view import CatalogView
 from nearcube.spec.records import NodeRecord
 from nearcube.spec.results import ObjectLocation
 from nearcube.spec.settings import ControllerSettings
+from nearcube.storage.protocol import create_location
 
 CONTROLLER_HEARTBEAT_INTERVAL = 0.5
 _ERRORS_BEFORE_SUSPENSION = 3
@@ -89,7 +90,7 @@ class Membership:
         record = item.record
         names = sorted(record.nodes, key=lambda name: name not in self.up_nodes)
         urls = tuple(self._view.nodes[name].url for name in names if name in self._view.nodes)
-        return ObjectLocation(item.id, record.attempt, record.marker_digest, record.size, urls)
+        return create_location(item.id, record, urls)
 
     def _observe_entries(self, entries: list[Entry]) -> None:
         changed = False

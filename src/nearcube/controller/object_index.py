@@ -20,6 +20,12 @@ CREATE UNIQUE INDEX objects_by_id ON objects (id);
 CREATE INDEX objects_by_nodes ON objects (nodes);
 CREATE INDEX objects_by_cell ON objects (cell_key);
 """
+_BY_NODE = """
+SELECT rowid, id, record FROM objects WHERE rowid IN (
+    SELECT rowid FROM objects INDEXED BY objects_by_nodes
+    WHERE nodes IN (SELECT value FROM json_each(?)) AND rowid > ? ORDER BY rowid LIMIT ?
+) ORDER BY rowid
+"""
 _PAGE_SIZE = 2000
 
 
@@ -96,6 +102,16 @@ class ObjectIndex:
         if not found:
             self.replica_sets.discard(nodes)
         return found
+
+    def find_by_node(self, name: str, cursor: int, limit: int = 5000) -> tuple[dict[str, ObjectRecord], int]:
+        """Return the next records after `cursor` that name node `name`, and the new cursor.
+
+        Records are in the order of their last change, so one that changes between pages is never skipped.
+        """
+        names = json.dumps(["/".join(nodes) for nodes in self.replica_sets if name in nodes])
+        rows = self._connection.execute(_BY_NODE, (names, cursor, limit)).fetchall()
+        records = {object_id: decode(record, ObjectRecord) for _, object_id, record in rows}
+        return records, rows[-1][0] if rows else cursor
 
     def count_by_replica_sets(self, replica_sets: Sequence[tuple[str, ...]]) -> int:
         """Return the number of objects whose record names exactly one of `replica_sets`."""

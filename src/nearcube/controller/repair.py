@@ -46,8 +46,14 @@ async def _repair_objects(state: LeaderState) -> bool:
     trimmed: dict[str, bytes] = {}
     revisions = {}
     copy_budget, byte_count = _OBJECTS_PER_NODE * len(free_bytes), 0
-    for nodes in random.sample(list(view.objects.replica_sets), len(view.objects.replica_sets)):
-        kept = tuple(name for name in nodes if not membership.is_lost(name) and name not in view.drains)
+    kept_names = {name for name in view.nodes if not membership.is_lost(name) and name not in view.drains}
+    degraded_sets = [
+        nodes
+        for nodes in view.objects.replica_sets
+        if len(nodes) < state.replica_count or not kept_names.issuperset(nodes)
+    ]
+    for nodes in random.sample(degraded_sets, len(degraded_sets)):
+        kept = tuple(name for name in nodes if name in kept_names)
         if len(kept) < state.replica_count:
             if copy_budget <= 0 or membership.up_nodes.keys().isdisjoint(nodes):
                 continue

@@ -2,12 +2,11 @@
 
 from itertools import zip_longest
 
+from nearcube.catalog.reports import FailureBatch
 from nearcube.controller.assignments import ActiveUnit, BuildWork, ExportWork, FetchWork
 from nearcube.controller.job_run import JobRun
 from nearcube.controller.leader_state import ExportRun, LeaderState
 from nearcube.spec.units import CellFailure, UnitReport
-
-FailureBatch = list[tuple[int, CellFailure]]  # With the group index; the value of a `keys.FAILURES` key.
 
 MAX_ATTEMPTS = 4
 MAX_ERRORS = 30

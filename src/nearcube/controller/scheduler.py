@@ -5,21 +5,20 @@ import logging
 import random
 import time
 
-import zstandard
 from prometheus_client import Counter
 
 from nearcube.catalog import keys
 from nearcube.catalog.interface import Entry
+from nearcube.catalog.reports import FailureBatch, decode_report, encode_failures
 from nearcube.controller.assignments import ActiveUnit, Assignment, BuildWork, ExportWork, FetchWork
 from nearcube.controller.build_dispatch import BuildDispatcher
 from nearcube.controller.fill_dispatch import dispatch_fills
 from nearcube.controller.job_run import JobRun
 from nearcube.controller.leader_state import LeaderState
 from nearcube.controller.node_loads import NodeLoads
-from nearcube.controller.reports import FailureBatch, apply_report
+from nearcube.controller.reports import apply_report
 from nearcube.spec.encoding import decode, encode
 from nearcube.spec.results import FINAL_JOB_STATES
-from nearcube.spec.units import UnitReport
 
 logger = logging.getLogger(__name__)
 
@@ -82,12 +81,15 @@ class Scheduler:
             await state.refresh_run(run)
         self._measure_costs()
         for run in state.runs.values():
-            dispatch_fills(state, run)
-            BuildDispatcher(state, run).dispatch_cells()
+            with state.isolate_job(run.job_id):
+                dispatch_fills(state, run)
+                BuildDispatcher(state, run).dispatch_cells()
         self._dispatch_exports()
-        await self._commit_assignments(
-            [unit for run in state.runs.values() for unit in self._move_stragglers(run)]
-        )
+        revoked = []
+        for run in state.runs.values():
+            with state.isolate_job(run.job_id):
+                revoked += self._move_stragglers(run)
+        await self._commit_assignments(revoked)
 
     def _measure_costs(self) -> None:
         state, now = self._state, time.monotonic()
@@ -122,12 +124,13 @@ class Scheduler:
             is_loaded = job_id in state.runs or job_id in state.exports
             failures = []
             if is_loaded and unit.id in state.view.reports:
-                report = decode(zstandard.decompress(state.view.reports[unit.id]), UnitReport)
-                if report.error:
-                    logger.warning("Unit %s failed on node %s: %s", unit.id, unit.node, report.error)
-                if failures := apply_report(state, unit, report):
-                    failures = self._drop_done_cells(state.runs[job_id], failures)
-                    writes[f"{keys.FAILURES}{job_id}/{unit.id}"] = zstandard.compress(encode(failures))
+                with state.isolate_job(job_id):
+                    report = decode_report(state.view.reports[unit.id])
+                    if report.error:
+                        logger.warning("Unit %s failed on node %s: %s", unit.id, unit.node, report.error)
+                    if failures := apply_report(state, unit, report):
+                        failures = self._drop_done_cells(state.runs[job_id], failures)
+                        writes[f"{keys.FAILURES}{job_id}/{unit.id}"] = encode_failures(failures)
             elif self._is_stale(unit):
                 _UNITS_REVOKED.inc()
             else:

@@ -10,6 +10,7 @@ SIGKILL or SIGSTOP to its own process group.
 
 import os
 import signal
+import time
 from pathlib import Path
 
 _DIRECTORY = os.environ.get("NEARCUBE_FAILPOINTS")
@@ -28,3 +29,4 @@ def check_failpoint(name: str) -> None:
         with Path(_DIRECTORY, "triggered.log").open("a") as log:
             log.write(f"{name} {os.getpgrp()}\n")
         os.killpg(os.getpgrp(), signal_number)
+        time.sleep(0.5)  # Another thread may receive SIGSTOP, and this one runs until that one is scheduled.

@@ -11,6 +11,7 @@ from typing import Any, Protocol, TypeVar
 
 import msgspec
 from aiohttp import web
+from aiohttp.http_exceptions import BadHttpMessage
 from aiohttp.typedefs import Handler
 
 from nearcube.errors import AuthenticationError, InvalidRequestError, NearcubeError, PermissionDeniedError
@@ -19,6 +20,7 @@ from nearcube.service.logs import configure_logging
 from nearcube.service.metrics import get_metrics, record_request_metrics
 from nearcube.service.peers import MESSAGE_CONTENT_TYPE
 from nearcube.service.supervision import monitor_supervisor, run_until_signal
+from nearcube.service.temporary_files import redirect_temporary_files
 from nearcube.service.tls import create_server_context
 from nearcube.spec.encoding import decode, encode
 from nearcube.spec.records import TokenRecord
@@ -62,11 +64,13 @@ async def read_message(request: web.Request, message_type: type[T]) -> T:
 
 
 async def read_json(request: web.Request, body_type: type[T]) -> T:
-    """Decode and validate a JSON request body."""
+    """Decode and validate a JSON request body. Integers must fit into MessagePack's 64 bits."""
     try:
-        return msgspec.json.decode(await request.read(), type=body_type)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        body = msgspec.json.decode(await request.read(), type=body_type)
+        encode(body)
+    except (msgspec.DecodeError, UnicodeDecodeError, OverflowError, RecursionError) as error:
         raise InvalidRequestError(f"Invalid request body: {error}") from error
+    return body
 
 
 def get_caller(request: web.Request) -> TokenRecord:
@@ -90,6 +94,8 @@ async def _convert_errors(request: web.Request, handler: Handler) -> web.StreamR
         status, message = error.status, error.text or error.reason
     except web.HTTPException:
         raise
+    except (web.RequestPayloadError, BadHttpMessage) as error:
+        status, message = 400, f"Invalid request body: {error}"
     except ConnectionError as error:
         status, message = 503, f"Connection lost: {error}"
     except Exception:
@@ -175,6 +181,7 @@ def run_daemon(
     try:
         with lock_directory(Path(settings.data_dir)):
             logger.info("Starting")
+            redirect_temporary_files(Path(settings.data_dir, "tmp"))
             asyncio.run(run_until_signal(async_main(settings)))
     except Exception as error:
         logger.exception("Stopped by an error: %s", _describe_error(error))

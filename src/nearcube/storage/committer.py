@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 
 from nearcube.catalog import keys
 from nearcube.catalog.interface import Entry
+from nearcube.catalog.retry import retry_unavailable
 from nearcube.errors import ConflictError, NearcubeError, OutOfSpaceError, UnavailableError
 from nearcube.service.failpoints import check_failpoint
 from nearcube.spec.encoding import decode, encode
@@ -20,6 +21,7 @@ from nearcube.storage.store import Copy
 
 _MAX_BATCH_BYTES = 32 << 20
 _MIN_CONCURRENT_BATCHES = 2
+_RETRY_DELAY = 0.2
 # A node that reaches none of the live peers for this long reports it, so that the leader moves the work.
 ISOLATION_TIMEOUT = 5.0
 _BATCH_INTERVAL = 0.05  # After a batch that emptied the queue. An idle node commits at once.
@@ -160,8 +162,8 @@ class Committer:
                 for commit in batch:
                     commit.finish(error)
                 return None
-        await asyncio.sleep(records.RETRY_DELAY)
-        await self._context.peer_table.get_nodes(max_age=records.RETRY_DELAY)
+        await asyncio.sleep(_RETRY_DELAY)
+        await self._context.peer_table.get_nodes(max_age=_RETRY_DELAY)
         return None
 
     async def _write_records(self, batch: list[_Commit], receipts: list[Receipt]) -> None:
@@ -178,17 +180,17 @@ class Committer:
                 for commit in batch
             }
             writes = {commit.key: encode(record) for commit, record in new_records.items()}
-            if await records.retry_unavailable(catalog.commit, conditions, writes):
+            if await retry_unavailable(catalog.commit, conditions, writes):
                 check_failpoint("commit.recorded")
                 for commit, record in new_records.items():
                     metrics.COMMITS.labels(record.kind).inc()
                     commit.finish(record)
                 return
-            entries = await records.retry_unavailable(catalog.get_entries, list(conditions))
+            entries = await retry_unavailable(catalog.get_entries, list(conditions))
             for commit in batch:
                 commit.observe_entries(entries)
             if not records.are_conditions_met(receipt_conditions, entries):
-                await asyncio.sleep(records.RETRY_DELAY / 10)  # The node may not know its new revision yet.
+                await asyncio.sleep(_RETRY_DELAY / 10)  # The node may not know its new revision yet.
                 return
 
 

@@ -6,9 +6,9 @@ from typing import NamedTuple
 
 from nearcube.catalog import keys
 from nearcube.catalog.interface import Catalog, Entry
+from nearcube.catalog.retry import retry_unavailable
 from nearcube.spec.encoding import decode
 from nearcube.spec.records import HEARTBEAT_INTERVAL, Heartbeat, NodeRecord
-from nearcube.storage.records import retry_unavailable
 from nearcube.storage.registration import Registration
 
 
@@ -60,5 +60,4 @@ class PeerTable:
         return nodes
 
     async def _read_prefix(self, prefix: str) -> dict[str, Entry]:
-        pages = self._catalog.scan_prefix(prefix)
-        return {entry.key.removeprefix(prefix): entry async for page in pages for entry in page}
+        return {entry.key.removeprefix(prefix): entry for entry in await self._catalog.read_prefix(prefix)}

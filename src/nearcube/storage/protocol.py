@@ -14,6 +14,7 @@ MARKER_PATH = "/v1/objects/{id}/{attempt}/marker"
 FILES_PATH = "/v1/objects/{id}/{attempt}/files/"  # Followed by the logical file's name.
 STREAM_PATH = "/v1/objects/stream"
 COPY_PATH = "/internal/objects/copy"
+NODE_RECORDS_PATH = "/internal/node-records"  # On the leader.
 
 MAX_STREAM_OBJECTS = 100_000
 # In a stream, each object is the size of its marker (0 if the node lacks it), the marker, and the extents.
@@ -39,6 +40,21 @@ class Receipt(Record, frozen=True):
     node: str
     revision: int
     object_ids: frozenset[str]
+
+
+class RecordQuery(Record, frozen=True):
+    """The body of NODE_RECORDS_PATH. A `cursor` from another leader's `term` restarts the listing."""
+
+    node: str
+    term: int = 0
+    cursor: int = 0
+
+
+class RecordPage(Record, frozen=True):
+    """Reply to `RecordQuery`: records that name the node, by object id."""
+
+    records: dict[str, ObjectRecord]
+    next_query: RecordQuery | None
 
 
 def create_location(object_id: str, record: ObjectRecord, urls: tuple[str, ...]) -> ObjectLocation:

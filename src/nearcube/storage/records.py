@@ -1,38 +1,22 @@
 """Reads and compare-and-swap updates of object records. They wait until the catalog is available."""
 
-import asyncio
-import logging
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
-from typing import TypeVar, TypeVarTuple
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import TypeVar
 
 import msgspec
 
 from nearcube.catalog import keys
 from nearcube.catalog.interface import Catalog, Entry
-from nearcube.errors import UnavailableError
+from nearcube.catalog.retry import retry_unavailable
 from nearcube.spec.encoding import decode, encode
 from nearcube.spec.records import ObjectRecord
 from nearcube.storage.protocol import Receipt
 
 T = TypeVar("T")
-Arguments = TypeVarTuple("Arguments")
 
-logger = logging.getLogger(__name__)
-
-RETRY_DELAY = 0.2
 # Each object has up to two conditions and each receipt one, within MAX_TRANSACTION_OPERATIONS.
 MAX_BATCH_OBJECTS = 60
 ID_PREFIXES = "0123456789abcdef"  # Passes over the whole store take one at a time, to bound their memory.
-
-
-async def retry_unavailable(call: Callable[[*Arguments], Awaitable[T]], *arguments: *Arguments) -> T:
-    """Repeat the idempotent `call` until it does not raise `UnavailableError`."""
-    while True:
-        try:
-            return await call(*arguments)
-        except UnavailableError as error:
-            logger.debug("Retrying: %s", error)
-            await asyncio.sleep(RETRY_DELAY)
 
 
 def split_batches(items: Sequence[T], batch_size: int = MAX_BATCH_OBJECTS) -> Iterator[Sequence[T]]:
@@ -55,7 +39,8 @@ def replace_nodes(record: ObjectRecord, nodes: Iterable[str]) -> ObjectRecord:
     return msgspec.structs.replace(record, nodes=tuple(dict.fromkeys(nodes)))
 
 
-def _decode_entries(entries: Iterable[Entry]) -> dict[str, ObjectRecord]:
+def decode_entries(entries: Iterable[Entry]) -> dict[str, ObjectRecord]:
+    """Return the records in `entries` by object id."""
     return {entry.key.removeprefix(keys.OBJECTS): decode(entry.value, ObjectRecord) for entry in entries}
 
 
@@ -63,24 +48,8 @@ async def read_records(catalog: Catalog, object_ids: Iterable[str]) -> dict[str,
     """Return the records of those `object_ids` that are saved."""
     records: dict[str, ObjectRecord] = {}
     for batch in split_batches([keys.OBJECTS + object_id for object_id in object_ids], 2048):
-        records |= _decode_entries((await retry_unavailable(catalog.get_entries, batch)).values())
+        records |= decode_entries((await retry_unavailable(catalog.get_entries, batch)).values())
     return records
-
-
-async def scan_node_records(catalog: Catalog, node_name: str) -> AsyncIterator[dict[str, ObjectRecord]]:
-    """Yield pages of the records that name `node_name`. After an outage, the scan continues where it was."""
-    start, encoded_name = keys.OBJECTS, encode(node_name)
-    while True:
-        try:
-            async for page in catalog.scan_range(start, keys.OBJECTS + "~"):
-                records = _decode_entries(entry for entry in page if encoded_name in entry.value)
-                yield {
-                    object_id: record for object_id, record in records.items() if node_name in record.nodes
-                }
-                start = page[-1].key + "!" if page else start
-            return
-        except UnavailableError:
-            await asyncio.sleep(RETRY_DELAY)
 
 
 async def update_nodes(
@@ -103,7 +72,7 @@ async def update_nodes(
                 return written_ids
             writes = {
                 keys.OBJECTS + object_id: encode(replace_nodes(record, nodes)) if nodes else None
-                for object_id, record in _decode_entries(
+                for object_id, record in decode_entries(
                     entries[key] for key in batch if key in entries
                 ).items()
                 if (nodes := compute_nodes(object_id, record)) is not None

@@ -8,12 +8,12 @@ from collections import deque
 
 from nearcube.catalog import keys
 from nearcube.catalog.interface import Catalog
+from nearcube.catalog.retry import retry_unavailable
 from nearcube.errors import ConflictError, UnavailableError
 from nearcube.spec.encoding import decode, encode
 from nearcube.spec.records import HEARTBEAT_INTERVAL, Heartbeat, NodeRecord
 from nearcube.spec.settings import NodeSettings
 from nearcube.storage.disk import DiskBudget
-from nearcube.storage.records import retry_unavailable
 
 logger = logging.getLogger(__name__)
 

@@ -63,7 +63,7 @@ class SecondCopies:
             while peers or requests:
                 if peers:
                     peer = peers.pop(0)
-                    requests[asyncio.create_task(self._request_copies(peer, locations))] = peer
+                    requests[self._start_request(peer, locations)] = peer
                 finished, _ = await asyncio.wait(
                     requests, timeout=hedge_delay if peers else None, return_when=asyncio.FIRST_COMPLETED
                 )
@@ -99,11 +99,18 @@ class SecondCopies:
             ),
         )
 
+    def _start_request(
+        self, peer: Peer, locations: Sequence[ObjectLocation]
+    ) -> asyncio.Task[Receipt | NearcubeError]:
+        self._request_counts[peer.name] += 1  # Before another batch can rank the peers.
+        request = asyncio.create_task(self._request_copies(peer, locations))
+        request.add_done_callback(lambda _: self._request_counts.subtract([peer.name]))
+        return request
+
     async def _request_copies(
         self, peer: Peer, locations: Sequence[ObjectLocation]
     ) -> Receipt | NearcubeError:
         start_time = time.monotonic()
-        self._request_counts[peer.name] += 1
         try:
             receipt = await request_copies(self._context, peer, locations)
             if not receipt.object_ids:
@@ -112,8 +119,6 @@ class SecondCopies:
             logger.warning("Node %s did not store a second copy: %s", peer.name, error)
             self._avoid_peer(peer)
             return error
-        finally:
-            self._request_counts[peer.name] -= 1
         # The cap keeps one pause of either node from disabling hedging.
         sample = min((time.monotonic() - start_time) / _compute_cost(locations), 8 * self._seconds_per_byte)
         self._seconds_per_byte += (sample - self._seconds_per_byte) / 8

@@ -5,18 +5,17 @@ import itertools
 import logging
 from collections.abc import Awaitable, Callable, Mapping
 
-import zstandard
-
 from nearcube.catalog import keys
 from nearcube.catalog.interface import Catalog, Entry
 from nearcube.catalog.mirror import follow_prefix
+from nearcube.catalog.reports import encode_report
+from nearcube.catalog.retry import retry_unavailable
 from nearcube.errors import NearcubeError
 from nearcube.service.failpoints import check_failpoint
 from nearcube.service.peers import PeerSession
-from nearcube.spec.encoding import decode, encode
+from nearcube.spec.encoding import decode
 from nearcube.spec.records import ControllerRecord
 from nearcube.spec.units import Unit, UnitReport
-from nearcube.storage.records import retry_unavailable
 from nearcube.worker import metrics
 
 logger = logging.getLogger(__name__)
@@ -127,5 +126,5 @@ class AssignmentFollower:
             logger.exception("A unit raised an unexpected error", extra={"unit": unit_id, "job": unit.job_id})
             report = UnitReport(error=f"{type(error).__name__}: {error}")
         check_failpoint("unit.finished")
-        writes = {keys.REPORTS + unit_id: zstandard.compress(encode(report))}
+        writes = {keys.REPORTS + unit_id: encode_report(report)}
         await retry_unavailable(self._catalog.commit, fence, writes)

@@ -14,7 +14,6 @@ from nearcube.spec.settings import NodeSettings
 from nearcube.spec.units import BuildUnit, ExportUnit, FetchUnit, Unit, UnitReport
 from nearcube.storage.context import StorageContext
 from nearcube.storage.disk import DiskBudget
-from nearcube.storage.records import retry_unavailable
 from nearcube.storage.service import ObjectService
 from nearcube.tiles.service import TileService
 from nearcube.worker import metrics
@@ -37,7 +36,7 @@ async def run_node(settings: NodeSettings) -> None:
         pool = WorkerPool(settings.name)
         resources.callback(pool.close)
         pool_start = tasks.create_task(pool.start())
-        catalog = await retry_unavailable(open_catalog, settings.catalog)
+        catalog = await open_catalog(settings.catalog)
         resources.push_async_callback(catalog.close)
         peers = PeerSession(settings)
         resources.push_async_callback(peers.close)

@@ -1,5 +1,8 @@
 import asyncio
+import io
+import os
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
@@ -8,7 +11,7 @@ from nearcube.errors import ConflictError, OutOfSpaceError, UnavailableError
 from nearcube.spec.node_calls import Sweep, SweepResult
 from nearcube.storage.registration import Registration
 from nearcube.storage.store import Copy
-from tests.support.storage import flip_bit, start_storage_nodes
+from tests.support.storage import await_condition, flip_bit, start_storage_nodes
 
 
 def intercept_first_object_commit(node, interceptor):
@@ -211,3 +214,33 @@ async def test_a_daemon_stops_when_another_registers_its_name(two_nodes):
     await Registration(node.settings, node.catalog).register()
     with pytest.RaisesGroup(ConflictError):
         await old_registration.send_heartbeats(node.store.disk)
+
+
+@pytest.mark.skipif(not os.path.exists("/dev/full"), reason="Needs /dev/full")
+async def test_enospc_despite_a_reservation_commits_nothing_and_leaks_nothing(two_nodes, monkeypatch):
+    node, peer = two_nodes
+    full_nodes = [node, peer]
+
+    def open_file(path, mode):
+        file = io.FileIO(path, mode)
+        if any(path.startswith(full_node.settings.data_dir) for full_node in full_nodes):
+            file.close()
+            return io.FileIO("/dev/full", "w")
+        return file
+
+    object_id, record = node.install_object(bytes(3 << 20))
+    monkeypatch.setattr("nearcube.storage.block_writer.io", SimpleNamespace(FileIO=open_file))
+    with pytest.raises(OutOfSpaceError, match="No space left"):
+        await node.commit_object(object_id, record)
+    with pytest.raises(OutOfSpaceError, match="No space left"):
+        await asyncio.to_thread(node.context.remote.put_blob, [node.settings.url], b"blob", "import")
+    assert await node.catalog.read_prefix(keys.OBJECTS) == peer.store.list_copies("") == []
+    assert node.store.disk._reserved_bytes == peer.store.disk._reserved_bytes == 0
+
+    async def is_staging_empty():
+        return not any(os.listdir(f"{item.settings.data_dir}/staging") for item in two_nodes)
+
+    await await_condition(is_staging_empty)
+    full_nodes.clear()
+    await node.commit_object(object_id, record)
+    await assert_saved_twice(two_nodes, object_id)

@@ -85,3 +85,24 @@ async def test_records_are_rebuilt_from_markers_without_new_copies(three_nodes):
         record = await three_nodes[0].read_record(location.id)
         assert set(record.nodes) == set(expected_record.nodes)
         assert replace_nodes(record, ()) == replace_nodes(expected_record, ())
+
+
+async def test_the_scrub_finds_damaged_and_absent_copies_despite_an_unreadable_one(two_nodes, monkeypatch):
+    node, peer = two_nodes
+    damaged, absent, intact = await asyncio.gather(*map(node.save_object, [b"a", b"b", b"c"]))
+    flip_bit(peer.get_path(damaged), 0)
+    peer.get_path(absent).unlink()
+    unreadable_path = peer.get_path(intact).with_suffix(".loop")
+    unreadable_path.symlink_to(unreadable_path)
+    for name in "_SCRUB_DELAY", "_SCRUB_INTERVAL":
+        monkeypatch.setattr(f"nearcube.storage.integrity.{name}", 0)
+
+    async def are_records_corrected():
+        records = [await node.read_record(location.id) for location in (damaged, absent, intact)]
+        return [record.nodes for record in records] == [("node0",), ("node0",), ("node0", "node1")]
+
+    async with asyncio.TaskGroup() as tasks:
+        scrub = tasks.create_task(peer.service.checker.scrub_copies())
+        await await_condition(are_records_corrected)
+        scrub.cancel()
+    assert not peer.get_path(damaged).exists()

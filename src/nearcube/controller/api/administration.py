@@ -98,8 +98,8 @@ async def _remove_node(request: web.Request, leader: Leader) -> web.Response:
 
 
 async def _read_tokens(leader: Leader) -> dict[str, TokenRecord]:
-    pages = leader.state.view.catalog.scan_prefix(keys.TOKENS)
-    return {entry.key: decode(entry.value, TokenRecord) async for page in pages for entry in page}
+    entries = await leader.state.view.catalog.read_prefix(keys.TOKENS)
+    return {entry.key: decode(entry.value, TokenRecord) for entry in entries}
 
 
 async def _create_token(request: web.Request, leader: Leader) -> web.Response:
@@ -130,7 +130,7 @@ async def _revoke_tokens(request: web.Request, leader: Leader) -> web.Response:
 
 async def _verify(request: web.Request, leader: Leader) -> web.Response:
     options = await read_json(request, _VerifyOptions) if request.body_exists else _VerifyOptions()
-    if options.job_id is None:
+    if not options.job_id:
         require_admin(request)
     return create_json_response(await verify_objects(leader.state, leader.jobs, options.job_id))
 

@@ -14,9 +14,8 @@ from nearcube.controller import planner
 from nearcube.controller.api.routing import Route
 from nearcube.controller.job_results import get_job_status, iterate_cell_states
 from nearcube.controller.leader import Leader
-from nearcube.controller.payloads import create_payload
 from nearcube.errors import ConflictError, NotFoundError
-from nearcube.service.server import create_json_response, create_message_response, read_message
+from nearcube.service.server import create_json_response
 from nearcube.spec.request import get_request_schema
 from nearcube.spec.results import FINAL_JOB_STATES, CellResult, CellState
 
@@ -128,16 +127,6 @@ async def _get_request_schema(_request: web.Request, _leader: Leader) -> web.Res
     return create_json_response(get_request_schema())
 
 
-async def _get_payloads(request: web.Request, leader: Leader) -> web.Response:
-    payloads = {}
-    for unit_id in await read_message(request, list[str]):
-        unit = leader.state.units.by_id.get(unit_id)
-        if unit and (payload := create_payload(leader.state, unit)):
-            unit.uncollected_since = None
-            payloads[unit_id] = payload
-    return create_message_response(payloads)
-
-
 ROUTES: list[Route] = [
     ("GET", "/v1/jobs", _list_jobs),
     ("GET", "/v1/jobs/{job_id}", _get_status),
@@ -150,5 +139,4 @@ ROUTES: list[Route] = [
     ("GET", "/v1/jobs/{job_id}/cell-states", _get_cell_states),
     ("GET", "/v1/jobs/{job_id}/cell-outlines", _get_cell_outlines),
     ("GET", "/v1/request-schema", _get_request_schema),
-    ("POST", "/internal/payloads", _get_payloads),
 ]

@@ -1,5 +1,9 @@
 """Handlers for sources and imports."""
 
+import asyncio
+
+import msgspec
+import zstandard
 from aiohttp import web
 
 from nearcube.catalog import keys
@@ -7,8 +11,8 @@ from nearcube.controller.api.routing import Route
 from nearcube.controller.leader import Leader
 from nearcube.errors import ConflictError, InvalidRequestError, NotFoundError
 from nearcube.service.server import create_json_response, read_json, require_admin
-from nearcube.sources.imports import merge_import_records
-from nearcube.sources.recipes import validate_source
+from nearcube.sources.imports import create_import_record, merge_import_records
+from nearcube.sources.validation import validate_source
 from nearcube.spec import limits
 from nearcube.spec.encoding import decode, encode
 from nearcube.spec.records import ImportRecord
@@ -26,6 +30,14 @@ def _encode_value(subject: str, record: object) -> bytes:
     data = encode(record)
     limits.check_size(subject, len(data), limits.MIB)
     return data
+
+
+def _derive_record(record: ImportRecord) -> ImportRecord:
+    """Return the record of the item in `record`. An invalid item would fail every plan over its area."""
+    try:
+        return create_import_record(msgspec.json.decode(zstandard.decompress(record.item), type=dict))
+    except (zstandard.ZstdError, msgspec.DecodeError) as error:
+        raise InvalidRequestError(f"The item {record.item_id!r} is invalid: {error}") from error
 
 
 async def _list_sources(_request: web.Request, leader: Leader) -> web.Response:
@@ -56,7 +68,8 @@ async def _delete_source(request: web.Request, leader: Leader) -> web.Response:
 async def _register_imports(request: web.Request, leader: Leader) -> web.Response:
     require_admin(request)
     state, source = leader.state, _get_source(request, leader)
-    records = await read_json(request, list[ImportRecord])
+    submitted = await read_json(request, list[ImportRecord])
+    records = await asyncio.to_thread(lambda: [_derive_record(record) for record in submitted])
     object_ids = {object_id for record in records for object_id in record.object_ids}
     pending: dict[str, ImportRecord] = {}
     for record in records:

@@ -131,7 +131,11 @@ async def _cancel_job(request: web.Request, leader: Leader) -> web.Response:
 
 async def _delete_job(request: web.Request, leader: Leader) -> web.Response:
     job = _get_final_job(leader, _require_owner(request, leader))
-    await leader.state.leadership.commit({keys.JOBS + job.status.job_id: None})
+    job_id = job.status.job_id
+    conditions = {keys.JOBS + job_id: leader.state.view.jobs.revisions[job_id]}
+    # A failover can leave failure batches behind, and a later job with the same id would inherit them.
+    await leader.jobs.delete_failures(job_id)
+    await leader.state.leadership.commit(dict.fromkeys(conditions), conditions)
     return create_json_response(job.status)
 
 
