@@ -4,6 +4,7 @@ import hashlib
 import itertools
 import json
 import shutil
+import threading
 
 import numpy as np
 import pyproj
@@ -11,7 +12,7 @@ import pytest
 import rasterio
 
 import nearcube
-from tests.support.cluster import start_cluster
+from tests.support.cluster import start_cluster, wait_until
 from tests.support.oracle import project_pixel_centres
 from tests.support.s3_server import ACCESS_KEY, SECRET_KEY, start_s3_server
 from tests.support.stac_server import (
@@ -312,3 +313,44 @@ def test_source_commands(cluster, add_source, tmp_path):
         "unknown source"
         in cluster.run_cli("store", "import", "--source", name, tmp_path, expected_status=2).stderr
     )
+
+
+def test_search_that_a_connection_limit_denies_waits_for_the_fill(cluster, server, add_source, tmp_path):
+    server.items = [create_item("a")]
+    for asset, value in {"red": 2000, "nir": 5000, "scl": 4}.items():
+        server.files[f"/a/{asset}.tif"] = write_raster(tmp_path / "asset.tif", value).read_bytes()
+    request = {"source": add_source(url=server.url, max_connections=1), **ONE_CELL_REQUEST}
+    is_busy, denials = threading.Event(), []
+
+    def limit_connections(http_request):
+        if is_busy.is_set():
+            denials.append(http_request)
+            return 403, {}, {}
+        if http_request.path == "/a/scl.tif" and not denials:
+            is_busy.set()
+            wait_until(lambda: len(denials) >= 5)  # Every attempt of the first search.
+            is_busy.clear()
+
+    server.intercept = limit_connections
+    first_job = nearcube.Client(config=cluster.config_path).submit(request)
+    wait_until(is_busy.is_set)
+    run_job(cluster, **request)
+    assert first_job.wait(300, progress=False).state == "done"
+
+
+def test_pixels_under_an_internal_mask_do_not_win_the_mosaic(cluster, add_source, tmp_path):
+    is_valid = np.tri(64, dtype=bool)
+    first_path = write_raster(tmp_path / "input/a_20240601_vv.tif", is_valid * 3)
+    with rasterio.Env(GDAL_TIFF_INTERNAL_MASK=True), rasterio.open(first_path, "r+") as dataset:
+        dataset.write_mask(is_valid)
+    write_raster(tmp_path / "input/b_20240601_vv.tif", 5)
+    job = run_job(
+        cluster,
+        add_source(tmp_path / "input", "generic"),
+        region={"bbox": RASTER_BOUNDS, "crs": 32632},
+        dates={"start": "2024-06-01", "end": "2024-06-01"},
+        bands=["vv"],
+        grid={"cell_size": 64},
+    )
+    ((_, cube),) = list_cubes(job)
+    np.testing.assert_array_equal(cube.vv[0], np.where(is_valid, 3, 5))

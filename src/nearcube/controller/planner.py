@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from nearcube.controller.plan import Plan, PlanCell, PlanGroup, PlanScene, StampTemplate, order_cell_scenes
 from nearcube.errors import InvalidRequestError, NearcubeError
 from nearcube.sources.discovery import find_scenes
-from nearcube.sources.errors import ArchiveUnavailableError
+from nearcube.sources.errors import ArchiveResponseError, ArchiveUnavailableError
 from nearcube.sources.recipes import resolve_recipe
 from nearcube.sources.slices import AREA_MARGIN
 from nearcube.spec.cells import Cell, CellGroup
@@ -50,6 +50,10 @@ class PlanningError(NearcubeError):
 
     def __str__(self) -> str:
         return str(self.args[1])
+
+
+class SearchDeniedError(PlanningError):
+    """The archive answered 403, with which some archives report their connection limit."""
 
 
 class RequestSummary(NamedTuple):
@@ -127,7 +131,10 @@ def create_plan(inputs: PlanningInput) -> tuple[bytes, float]:
         searched_at = time.time()
         return encode(assemble_plan(inputs, request, groups, footprints, scenes)), searched_at
     except ArchiveUnavailableError as error:
-        raise PlanningError("archive_unavailable", str(error)) from error
+        is_denied = isinstance(error, ArchiveResponseError) and error.status == 403
+        raise (SearchDeniedError if is_denied else PlanningError)(
+            "archive_unavailable", str(error)
+        ) from error
 
 
 def assemble_plan(

@@ -1,9 +1,12 @@
 """Collects the inputs of a plan and runs the planner."""
 
 import asyncio
+import dataclasses
 import logging
 import random
 from collections import defaultdict
+
+import msgspec
 
 from nearcube.catalog import keys
 from nearcube.controller import planner
@@ -19,6 +22,7 @@ _PLANS_PER_SOURCE = 16
 _PLANS_PER_USER = 4  # Of one source, so that one user's batch of jobs does not delay the others.
 _CONCURRENT_VALIDATIONS = 8
 _MODEL_CHECK_TIMEOUT = 660.0
+_FETCH_POLL_INTERVAL = 0.1
 
 
 class Planning:
@@ -33,6 +37,7 @@ class Planning:
         self._user_slots: defaultdict[tuple[str, str], asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(_PLANS_PER_USER)
         )
+        self._exclusive_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         # By the digest of a model that declares no library: the node and boot id that loaded it.
         self._model_checks: dict[str, tuple[str, str]] = {}
 
@@ -57,9 +62,29 @@ class Planning:
             )
             generations = await self._read_generations(source.name)
             inputs = planner.PlanningInput(summary, library_versions, imports, generations, pinned_plan)
-            plan, searched_at = await state.planners.run(planner.create_plan, inputs)
+            try:
+                plan, searched_at = await state.planners.run(planner.create_plan, inputs)
+            except planner.SearchDeniedError:
+                plan, searched_at = await self._create_plan_exclusively(inputs)
         logger.info("Planned a request of %d cells", summary.cell_count, extra={"searched_at": searched_at})
         return plan
+
+    async def _create_plan_exclusively(self, inputs: planner.PlanningInput) -> tuple[bytes, float]:
+        """Plan over one connection while no fill has any, so that no connection limit can explain a 403."""
+        state, source = self._state, msgspec.structs.replace(inputs.summary.source, max_connections=1)
+        inputs = dataclasses.replace(inputs, summary=inputs.summary._replace(source=source))
+        async with self._exclusive_locks[source.name]:
+            state.paused_sources.add(source.name)
+            try:
+                while any(
+                    work.source == source.name and work.connection_count
+                    for work in state.units.fetches.values()
+                ):
+                    await asyncio.sleep(_FETCH_POLL_INTERVAL)
+                return await state.planners.run(planner.create_plan, inputs)
+            finally:
+                state.paused_sources.remove(source.name)
+                state.scheduler_wakeup.set()
 
     async def _read_generations(self, source_name: str) -> dict[str, int]:
         """Return the generation numbers of a source by "<scene key>/<asset>"."""

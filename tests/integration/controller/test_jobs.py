@@ -13,6 +13,7 @@ import nearcube
 from nearcube.errors import AuthenticationError, ConflictError, NotFoundError, PermissionDeniedError
 from nearcube.simulator.delay_proxy import start_delay_proxy
 from tests.support.cluster import start_cluster, wait_until
+from tests.support.storage import flip_bit
 
 MODEL = """
 import os, time
@@ -70,6 +71,16 @@ def count_requests(cluster, url, route_pattern):
     metrics = urllib3.request("GET", f"{url}/metrics", headers=headers).data.decode()
     pattern = rf'^nearcube_http_requests_total{{.*route="(?:{route_pattern})".*}} (\S+)$'
     return sum(map(float, re.findall(pattern, metrics, re.MULTILINE)))
+
+
+def test_rerun_rebuilds_a_cube_whose_copies_are_all_damaged(client, cluster, build_request):
+    job = client.submit(build_request)
+    job.wait(300, progress=False)
+    paths = list(cluster.directory.glob(f"data/*/node/objects/*/{job.list_cells()[0].cube_stamp}.*"))
+    assert len(paths) == 2
+    for path in paths:
+        flip_bit(path, 0)
+    assert client.submit(build_request).wait(300, progress=False).cubes.built == 1
 
 
 def test_reruns_build_only_what_changed(client, archive, build_request, tmp_path):
