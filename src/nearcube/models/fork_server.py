@@ -13,6 +13,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+MIN_MMAP_THRESHOLD = 32 << 20
+RETAINED_BYTES_VARIABLE = "MALLOC_TRIM_THRESHOLD_"
 _MAX_SOCKET_PATH_BYTES = 100
 _INHERITED_VARIABLES = (
     "PATH", "HOME", "PYTHONPATH", "PYTHONHOME", "LD_LIBRARY_PATH", "XDG_CACHE_HOME", "NUMBA_CACHE_DIR",
@@ -24,7 +26,7 @@ _THREAD_COUNT_VARIABLES = (
 )  # fmt: skip
 
 
-def _create_environment() -> dict[str, str]:
+def _create_environment(retained_bytes: int) -> dict[str, str]:
     return {
         **{name: os.environ[name] for name in _INHERITED_VARIABLES if name in os.environ},
         **dict.fromkeys(_THREAD_COUNT_VARIABLES, "1"),  # The node runs one model for each core.
@@ -34,8 +36,8 @@ def _create_environment() -> dict[str, str]:
         "PYTHONHASHSEED": "0",
         "PYTHONUNBUFFERED": "1",
         # Freed arrays stay in the heap, so the next cell's arrays cause no page faults.
-        "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
-        "MALLOC_TRIM_THRESHOLD_": str(256 << 20),
+        "MALLOC_MMAP_THRESHOLD_": str(MIN_MMAP_THRESHOLD),
+        RETAINED_BYTES_VARIABLE: str(retained_bytes),
     }
 
 
@@ -53,9 +55,13 @@ def open_socket_address(path: Path) -> Iterator[str]:
 
 
 class ForkServer:
-    """Owns a fork server, which keeps its socket and the runners' scratch files in `directory`."""
+    """Owns a fork server, which keeps its socket and the runners' scratch files in `directory`.
 
-    def __init__(self, directory: str | os.PathLike[str]) -> None:
+    Between consecutive cells, each runner keeps up to `retained_bytes` of freed memory.
+    """
+
+    def __init__(self, directory: str | os.PathLike[str], retained_bytes: int = 256 << 20) -> None:
+        self._retained_bytes = retained_bytes
         self._directory = Path(directory).absolute()
         self.socket_path = self._directory / "socket"
         self._process: subprocess.Popen[bytes] | None = None
@@ -79,7 +85,7 @@ class ForkServer:
                     stdin=subprocess.PIPE,  # The process exits when this pipe closes.
                     stdout=subprocess.DEVNULL,
                     pass_fds=[listener.fileno()],
-                    env=_create_environment(),
+                    env=_create_environment(self._retained_bytes),
                 )
 
     def close(self) -> None:

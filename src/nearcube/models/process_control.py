@@ -13,6 +13,7 @@ import psutil
 
 _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
+_M_MMAP_THRESHOLD = -3
 _LIBC = ctypes.CDLL(None)
 
 
@@ -60,6 +61,12 @@ def limit_data_size(byte_count: int | None) -> None:
         if byte_count is None or resource.RLIM_INFINITY != hard_limit < byte_count:
             byte_count = hard_limit
         resource.setrlimit(resource.RLIMIT_DATA, (byte_count, hard_limit))
+
+
+def set_mmap_threshold(byte_count: int) -> None:
+    """Serve smaller allocations from the heap. glibc before 2.35 ignores a `byte_count` above 32 MiB."""
+    if hasattr(_LIBC, "mallopt"):
+        _LIBC.mallopt(_M_MMAP_THRESHOLD, byte_count)
 
 
 def release_free_memory() -> None:

@@ -17,6 +17,7 @@ import xarray
 
 from nearcube.errors import InvalidRequestError
 from nearcube.models import process_control
+from nearcube.models.fork_server import MIN_MMAP_THRESHOLD, RETAINED_BYTES_VARIABLE
 from nearcube.models.libraries import check_library_versions, get_library_versions
 from nearcube.models.outputs import encode_prediction
 from nearcube.models.protocol import Call, ModelContractError, Reply
@@ -32,6 +33,8 @@ Predictor = Callable[[xarray.Dataset, CubeStamp], dict[str, bytes]]
 
 _TRIM_TIMEOUT = 2.0  # Idle seconds before free memory is returned to the kernel.
 _IDLE_TIMEOUT = 120.0  # Further idle seconds before the runner exits.
+_MAX_MMAP_THRESHOLD = 1 << 30
+_LIMIT_TO_THRESHOLD_RATIO = 16  # Keeps the heap's fragmentation small beside the model's memory limit.
 _PACKAGE_DIRECTORY = Path(__file__).parent
 
 
@@ -78,6 +81,8 @@ class _Runner:
         self._directory = directory
         self._initial_distributions = initial_distributions
         self._initial_data_size = process_control.get_data_size()
+        self._loaded_data_size = self._initial_data_size
+        self._retained_bytes = int(os.environ[RETAINED_BYTES_VARIABLE])
         self._pid = os.getpid()
         self._library_versions: dict[str, str] = {}
         self._predictor: Predictor | None = None
@@ -85,6 +90,9 @@ class _Runner:
     def answer_call(self, call: Call) -> None:
         """Send every reply to `call`."""
         self._send_reply(Reply("accepted"))
+        # Arrays in the heap reuse the pages of the previous cell. See journal/models.md.
+        threshold = min((call.memory_bytes or 0) // _LIMIT_TO_THRESHOLD_RATIO, self._retained_bytes)
+        process_control.set_mmap_threshold(min(max(threshold, MIN_MMAP_THRESHOLD), _MAX_MMAP_THRESHOLD))
         try:
             process_control.limit_data_size(call.memory_bytes and call.memory_bytes + self._initial_data_size)
             try:
@@ -99,6 +107,9 @@ class _Runner:
                 reply = Reply("out_of_memory", message)
             else:
                 reply = Reply("error" if isinstance(error, Exception) else "exited", message)
+        # By itself, glibc trims only the top of the heap.
+        if process_control.get_data_size() - self._loaded_data_size > self._retained_bytes:
+            process_control.release_free_memory()
         self._send_reply(reply)
 
     def _send_reply(self, reply: Reply) -> None:
@@ -113,6 +124,7 @@ class _Runner:
             shutil.copytree(call.bundle_directory, self._directory, copy_function=os.symlink)
             os.chdir(self._directory)
             self._predictor = _load_predictor(call.model, self._directory)
+            self._loaded_data_size = process_control.get_data_size()
         if call.library_versions is not None:
             check_library_versions(self._library_versions, call.library_versions)
         self._send_reply(Reply("loaded"))

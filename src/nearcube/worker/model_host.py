@@ -40,7 +40,9 @@ class ModelHost:
         shutil.rmtree(directory, ignore_errors=True)  # Never synced, so not trusted after a restart.
         self._bundle_directory = directory / "bundles"
         self._bundle_directory.mkdir(parents=True, exist_ok=True)
-        self._fork_server = ForkServer(directory / "runners")
+        # Retained memory is outside admission; a quarter fits in what the budget leaves to the page cache.
+        retained_bytes = max(self.memory.capacity // (4 * settings.worker_count), _WORKER_MEMORY_BYTES)
+        self._fork_server = ForkServer(directory / "runners", retained_bytes)
         self._extractions: dict[str, asyncio.Task[ExtractedBundle]] = {}  # Least recently used first.
         self._use_counts: Counter[str] = Counter()
 

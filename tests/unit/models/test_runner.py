@@ -229,3 +229,14 @@ def test_library_versions_must_match_stamp(load_statements, cube_path):
         model.predict(cube_path)
     with pytest.raises(ModelContractError, match="restart the node"):
         get_library_versions(model.stamp.model, {"numpy": "numpy-1.0.dist-info"})
+
+
+def test_runner_releases_freed_memory_beyond_its_allowance(load_statements, cube_path):
+    model = load_statements(
+        "import psutil",
+        "resident_bytes = psutil.Process().memory_info().rss",
+        "state.append([np.ones(20 << 20, 'u1') for _ in range(20 if not state else 1)][-1])",
+        "return {'resident_bytes': resident_bytes}",
+    )
+    first, second = (predict_values(model, cube_path)["resident_bytes"] for _ in range(2))
+    assert second - first < 200 << 20
