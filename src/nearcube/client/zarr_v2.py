@@ -46,7 +46,8 @@ def _convert_array(directory: Path, array: Json) -> Json:
     fill_value = array["fill_value"] or None
     if is_sharded:
         chunk_shape = [1, *chunk_shape[1:]]
-        zero_frame = imagecodecs.blosc_encode(np.zeros(chunk_shape, dtype), compressor="lz4", numthreads=1)
+        zeros = np.zeros(chunk_shape, dtype).tobytes()
+        zero_frame = imagecodecs.blosc_encode(zeros, compressor="lz4", typesize=dtype.itemsize, numthreads=1)
         for step_index, frame in enumerate(_read_frames(chunk_path, array["shape"][0])):
             if frame or fill_value is None:
                 (directory / f"{step_index}.0.0").write_bytes(frame or zero_frame)

@@ -31,4 +31,4 @@ def compile_kernels() -> None:
     resample_planes(index_map.address, planes, planes)
     compute_medians(planes, bounds, 0.0, planes)
     count_values(planes, bounds, 0.0, planes)
-    encode_frames(planes, index_map.address, 16, 1, 0, 0, scratch, scratch, bounds)
+    encode_frames(planes, index_map.address, 16, False, 1, 0, 0, scratch, scratch, bounds)

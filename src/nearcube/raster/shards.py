@@ -18,6 +18,8 @@ from nearcube.storage.object_file import ObjectReader, ObjectWriter
 ABSENT = -1  # Offset and size, read as signed integers, of a chunk that has only the fill value.
 _BLOSC_BLOCK_BYTES = 96 << 10
 _CHECKSUM_BYTES = 4
+_MIN_PAIRED_ROW_BYTES = 32
+_MAX_PAIRED_BLOCK_BYTES = 2 * 0xFFFF  # Twice the longest distance of an LZ4 match.
 
 
 def get_shard_key(name: str) -> str:
@@ -52,16 +54,19 @@ class ShardWriter:
         row_bytes = geobox.width * item_size
         self._block_row_count = max(_BLOSC_BLOCK_BYTES // row_bytes // 6, 1) * 6
         self._block_bytes = self._block_row_count * row_bytes
+        self._can_pair = row_bytes >= _MIN_PAIRED_ROW_BYTES and self._block_bytes <= _MAX_PAIRED_BLOCK_BYTES
         self._max_frame_bytes = geobox.height * (row_bytes + row_bytes // 128 + 8) + 128
 
     def write_planes(self, step_indices: Sequence[int], values: NDArray[Any], work_grid: WorkGrid) -> None:
         """Encode `values`, a plane on `work_grid` for each of `step_indices`."""
         frames = get_buffer("frames", (len(values) * self._max_frame_bytes,))
         sizes = np.empty(len(values), np.int64)
+        paired_expansion = work_grid.paired_expansion if self._can_pair else None
         total_size = encode_frames(
             values.view(self._bits_type),
-            work_grid.expansion.address,
-            self._width,
+            (paired_expansion or work_grid.expansion).address,
+            self._width // 2 if paired_expansion else self._width,
+            paired_expansion is not None,
             self._block_row_count,
             self._empty_bits,
             self._fill_bits,

@@ -63,8 +63,13 @@ class WorkGrid:
     @cached_property
     def expansion(self) -> KernelRecord:
         """The index map that makes a plane of the whole strip from a plane on this grid."""
-        columns = _pad_columns(self._column_starts.cumsum() - 1)
-        return create_index_map(self._row_starts.cumsum()[:, None] - 1, columns[None], self.stride)
+        return self._create_expansion(column_step=1)
+
+    @cached_property
+    def paired_expansion(self) -> KernelRecord | None:
+        """`expansion` for the even columns only, if each of them is followed by a copy."""
+        is_paired = len(self._column_starts) % 2 == 0 and not self._column_starts[1::2].any()
+        return self._create_expansion(column_step=2) if is_paired else None
 
     @cached_property
     def reduction(self) -> KernelRecord:
@@ -77,6 +82,10 @@ class WorkGrid:
         if len(array) > 1:
             array = array[self.rows[0] : self.rows[-1] + 1] if self.is_full else array[self.rows]
         return array if self.is_full or array.shape[1] == 1 else array.take(self.columns, axis=1)
+
+    def _create_expansion(self, column_step: int) -> KernelRecord:
+        columns = _pad_columns(self._column_starts.cumsum()[::column_step] - 1)
+        return create_index_map(self._row_starts.cumsum()[:, None] - 1, columns[None], self.stride)
 
 
 @lru_cache(maxsize=256)

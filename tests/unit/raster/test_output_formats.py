@@ -2,7 +2,9 @@
 
 import pickle
 import shutil
+from types import SimpleNamespace
 
+import numcodecs
 import numpy as np
 import pytest
 import rasterio
@@ -15,6 +17,10 @@ from rio_cogeo import cog_validate
 from nearcube.client.zarr_v2 import convert_cube
 from nearcube.raster.cog import encode_cog
 from nearcube.raster.dataset import open_cube
+from nearcube.raster.shards import ShardWriter
+from nearcube.raster.variables import list_variables
+from nearcube.raster.work_grids import WorkGrid
+from nearcube.raster.workspace import get_buffer
 from nearcube.spec.cells import GeoBox
 from nearcube.storage.object_file import ObjectReader
 from tests.support.rasters import (
@@ -70,6 +76,26 @@ def test_zarr_v2_cube_may_have_no_time_step(tmp_path):
     directory = extract_zarr(build_object(tmp_path, create_recipe(), []))
     convert_cube(directory)
     assert xarray.open_zarr(directory, chunks=None).B04.values.shape == (0, 70, 85)
+
+
+@pytest.mark.parametrize("dtype", ["int16", "float32"])
+@pytest.mark.parametrize("repeat_count", [1, 2, 3, 6])
+def test_repeated_columns_decode_with_library_blosc(dtype, repeat_count):
+    variable, random, frames = list_variables(create_recipe(dtype=dtype))[0], np.random.default_rng(0), []
+    writer = SimpleNamespace(append=lambda name, data: frames.append(bytes(data)) or 0)
+    shapes = [(height, width) for height in (1, 2, 7) for width in (*range(6, 40), 130, 162, 255)]
+    for height, width in [*shapes, (13, 5460), (13, 5462), (13, 10922), (13, 10924), (550, 600)]:
+        column_starts = np.arange(width) % repeat_count == 0
+        work_grid = WorkGrid(0, np.ones(height, bool), column_starts)
+        planes = get_buffer("test planes", (1, work_grid.plane_size), dtype)
+        planes[:] = random.integers(-32767, 32768, planes.shape)
+        values = planes[0, : height * work_grid.stride].reshape(height, -1)
+        values[1::3, 3:] = values[:-1:3, 3:]
+        shard = ShardWriter(writer, variable, replace(CELL.geobox, height=height, width=width), 1)
+        shard.write_planes([0], planes, work_grid)
+        expected = values[:, column_starts.cumsum() - 1]
+        assert numcodecs.Blosc().decode(frames[-1]) == expected.tobytes()
+    assert repeat_count % 2 or len(frames[-1]) < expected.nbytes * 0.4
 
 
 def test_open_cube_equals_open_zarr(cube_path):

@@ -25,16 +25,33 @@ from nearcube.raster.kernels.simd import (
     reduce_or,
     select,
     store,
+    take_pairs,
 )
 from nearcube.raster.kernels.tables import BLOCK_MISSING, INDEX_MAP, LAYER, NODATA, SAMPLING, SUCCEEDED
 from nearcube.raster.kernels.windows import WINDOW_OFFSET, read_window
 
 MIN_WEIGHT = 1e-4  # Usable neighbours with a smaller total weight are rounding noise.
 
+Sums = tuple[Vector, Vector]  # The weighted sum of the usable neighbours, and their total weight.
+
 
 @inline
 def _normalise(total: Vector, weight: Vector, nearest: Vector, empty: Vector) -> Vector:
     return select((nearest != empty) & (weight > MIN_WEIGHT), convert(total / weight, nearest), nearest)
+
+
+@inline
+def _weigh_tap(distance: Vector, radius: float) -> Vector:
+    return maximum(1 - absolute(distance) * (1 / radius), 0)
+
+
+@inline
+def _add_tap(sums: Sums, values: Vector, weight: Vector, nodata: float) -> Sums:
+    total, total_weight = sums
+    return (
+        select(values != nodata, total + weight * convert(values, np.float32), total),
+        select(values != nodata, total_weight + weight, total_weight),
+    )
 
 
 @inline
@@ -47,20 +64,39 @@ def _sum_taps(
     row_radius: float,
     column_radius: float,
     nodata: float,
-) -> tuple[Vector, Vector]:
+) -> Sums:
     """Return the weighted sum and the total weight around the positions `y`, `x` from `offsets`."""
     first_y, first_x = floor(y - row_radius) + 1, floor(x - column_radius) + 1
     corners = offsets + convert(first_y, np.int32) * stride + convert(first_x, np.int32)
-    total = total_weight = broadcast(0, np.float32)
+    sums = broadcast(0, np.float32), broadcast(0, np.float32)
     for row in range(math.ceil(2 * row_radius)):
-        row_weight = maximum(1 - absolute(first_y + row - y) * (1 / row_radius), 0)
+        row_weight = _weigh_tap(first_y + row - y, row_radius)
         for column in range(math.ceil(2 * column_radius)):
             # With a shifted pointer instead, LLVM hoists the lane indices and loses the permutation.
             values = gather(usable, corners + (row * stride + column))
-            weight = row_weight * maximum(1 - absolute(first_x + column - x) * (1 / column_radius), 0)
-            total = select(values != nodata, total + weight * convert(values, np.float32), total)
-            total_weight = select(values != nodata, total_weight + weight, total_weight)
-    return total, total_weight
+            weight = row_weight * _weigh_tap(first_x + column - x, column_radius)
+            sums = _add_tap(sums, values, weight, nodata)
+    return sums
+
+
+@inline
+def _sum_four_taps(
+    usable: Pointer, stride: int, offsets: Vector, y: Vector, x: Vector, nodata: float
+) -> tuple[Sums, Vector]:
+    """Return the result of `_sum_taps` for radii of 1, and `usable[offsets]`."""
+    first_y, first_x = floor(y - 1) + 1, floor(x - 1) + 1
+    corners = offsets + convert(first_y, np.int32) * stride + convert(first_x, np.int32)
+    upper_left, upper_right = take_pairs(usable, corners)
+    lower_left, lower_right = take_pairs(offset_pointer(usable, stride), corners)
+    upper_weight, lower_weight = _weigh_tap(first_y - y, 1.0), _weigh_tap(first_y + 1 - y, 1.0)
+    left_weight, right_weight = _weigh_tap(first_x - x, 1.0), _weigh_tap(first_x + 1 - x, 1.0)
+    sums = broadcast(0, np.float32), broadcast(0, np.float32)
+    sums = _add_tap(sums, upper_left, upper_weight * left_weight, nodata)
+    sums = _add_tap(sums, upper_right, upper_weight * right_weight, nodata)
+    sums = _add_tap(sums, lower_left, lower_weight * left_weight, nodata)
+    sums = _add_tap(sums, lower_right, lower_weight * right_weight, nodata)
+    upper, lower = select(first_x < 0, upper_right, upper_left), select(first_x < 0, lower_right, lower_left)
+    return sums, select(first_y < 0, lower, upper)
 
 
 @subroutine
@@ -87,10 +123,16 @@ def _place_bilinear(
                 offsets = load(row_offsets, column)
                 y = load(row_fractions, index) if map_stride else broadcast(row_fractions[row], np.float32)
                 x = load(column_fractions, row * map_stride + column)
-                total, total_weight = _sum_taps(
-                    usable_base, window_stride, offsets, y, x, row_radius, column_radius, nodata
-                )
-                values = _normalise(total, total_weight, gather(base, offsets), empty)
+                if row_radius == column_radius == 1:
+                    sums, nearest = _sum_four_taps(usable_base, window_stride, offsets, y, x, nodata)
+                else:
+                    nearest = empty
+                    sums = _sum_taps(
+                        usable_base, window_stride, offsets, y, x, row_radius, column_radius, nodata
+                    )
+                if reduce_or(is_selected & (nearest == empty)):  # Elsewhere, `usable` equals `window`.
+                    nearest = gather(base, offsets)
+                values = _normalise(sums[0], sums[1], nearest, empty)
                 current = select(is_selected, values, current)
             store(plane, index, current)
             has_nodata |= current == empty

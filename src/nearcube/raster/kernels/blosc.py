@@ -2,6 +2,9 @@
 
 The only LZ4 match that is tried is the row above, 64 bytes at a time. That finds masked areas, the repeated
 rows of upsampled bands and most runs of equal high bytes; see journal/pixel-path.md.
+
+A plane whose columns come in equal pairs is shuffled with a pair as its element. The second half of each
+block then repeats the first, and takes one match.
 """
 
 import numpy as np
@@ -63,8 +66,16 @@ def _write_literals(output: Pointer, end: int, literals: Pointer, count: int, ma
     return end + count
 
 
+@inline
+def _write_match(output: Pointer, end: int, distance: int, match_code: int) -> int:
+    output[end] = distance & 255
+    output[end + 1] = distance >> 8
+    return _write_length(output, end + 2, match_code)
+
+
 @subroutine
-def _compress_block(data: Pointer, size: int, distance: int, output: Pointer) -> int:
+def _compress_block(data: Pointer, size: int, distance: int, is_repeated: bool, output: Pointer) -> int:
+    """Compress `size` bytes, followed by a copy of them if `is_repeated`; return the compressed size."""
     limit = size - _LAST_LITERALS
     end = literal_start = 0
     position = distance
@@ -89,10 +100,14 @@ def _compress_block(data: Pointer, size: int, distance: int, output: Pointer) ->
         match_code = position - match_start - 4
         literals = offset_pointer(data, literal_start)
         end = _write_literals(output, end, literals, match_start - literal_start, match_code)
-        output[end] = distance & 255
-        output[end + 1] = distance >> 8
-        end = _write_length(output, end + 2, match_code)
+        end = _write_match(output, end, distance, match_code)
         literal_start = position
+    if is_repeated:
+        match_code = size - _LAST_LITERALS - 4
+        literals = offset_pointer(data, literal_start)
+        end = _write_literals(output, end, literals, size - literal_start, match_code)
+        end = _write_match(output, end, size, match_code)
+        literal_start = size - _LAST_LITERALS
     return _write_literals(output, end, offset_pointer(data, literal_start), size - literal_start, 0)
 
 
@@ -111,7 +126,8 @@ def _shuffle_rows(
     item_size, stream_size = get_item_size(source), row_count * width
     row_offsets = get_pointer(index_map.row_offsets, np.int64)
     contiguous_end = index_map.stride - LANES if index_map.is_contiguous else 0
-    differences = broadcast(0, source)
+    wide_end = contiguous_end & -WIDE_LANES if item_size == 2 else 0
+    differences, data_bits = broadcast(0, source), 0
     for row in range(row_count):
         start = row * width
         if row and width >= WIDE_LANES and row_offsets[first_row + row] == row_offsets[first_row + row - 1]:
@@ -122,7 +138,12 @@ def _shuffle_rows(
                     store(target, index, load_wide(target, index - width))
             continue
         base, offsets = locate_row(index_map, source, first_row + row)
-        for column in range(0, width, LANES):
+        for column in range(0, wide_end, WIDE_LANES):
+            wide = load_wide(base, column)
+            data_bits |= pack_bits(wide != empty_bits)
+            store(streams, start + column, convert(wide, np.uint8))
+            store(streams, stream_size + start + column, convert(wide >> 8, np.uint8))
+        for column in range(wide_end, width, LANES):
             values = load(base, column) if column < contiguous_end else gather(base, load(offsets, column))
             differences |= values ^ empty_bits
             if item_size > 2:
@@ -135,7 +156,7 @@ def _shuffle_rows(
                     is_inside = load(get_pointer(LANE_INDICES, np.int16), 0) < remaining_count
                     stream_bytes = select(is_inside, stream_bytes, load(streams, index))
                 store(streams, index, stream_bytes)
-    return bool(reduce_or(differences))
+    return bool(reduce_or(differences) | data_bits)
 
 
 @kernel
@@ -143,6 +164,7 @@ def encode_frames(
     planes: Array,
     index_map_address: int,
     width: int,
+    is_paired: bool,
     block_row_count: int,
     empty_bits: int,
     fill_bits: int,
@@ -153,12 +175,14 @@ def encode_frames(
     """Resample each of the integer `planes` and append its frame to `output`; return the total size.
 
     A plane of nothing but `empty_bits` gets no frame, and 0 in `sizes`. In 32-bit planes, `empty_bits` is
-    written as `fill_bits`. `scratch` holds one block of `block_row_count` rows.
+    written as `fill_bits`. `scratch` holds one block of `block_row_count` rows. With `is_paired`, each of the
+    `width` columns is stored twice; a row must then have 16 bytes or more, and a block less than 64 KiB.
     """
     index_map = get_row(index_map_address, INDEX_MAP)
     height, item_size = index_map.row_count, planes.itemsize
     block_count = (height + block_row_count - 1) // block_row_count
     shuffled = get_pointer(scratch, np.uint8)
+    element_size = item_size * (2 if is_paired else 1)
     total_size = 0
     for plane in range(len(planes)):
         source = offset_pointer(get_pointer(planes, planes), plane * planes.shape[1])
@@ -174,17 +198,17 @@ def encode_frames(
             )
             raw_size = row_count * width * item_size
             payload = offset_pointer(frame, end + 4)
-            size = _compress_block(shuffled, raw_size, width, payload)
-            if size >= raw_size:
+            size = _compress_block(shuffled, raw_size, width, is_paired, payload)
+            if size >= raw_size and not is_paired:
                 size = raw_size
                 for index in range(0, size, WIDE_LANES):
                     store(payload, index, load_wide(shuffled, index))
             header[4 + block] = end
             get_pointer(payload, np.int32)[-1] = size
             end += 4 + size
-        header[0] = _HEADER_START | item_size << 24
-        header[1] = height * width * item_size
-        header[2] = min(block_row_count, height) * width * item_size
+        header[0] = _HEADER_START | element_size << 24
+        header[1] = height * width * element_size
+        header[2] = min(block_row_count, height) * width * element_size
         header[3] = end
         sizes[plane] = end if has_data else 0
         total_size += sizes[plane]

@@ -16,14 +16,30 @@ from nearcube.raster.kernels.memory import (
 from nearcube.raster.kernels.resampling import gather, locate_row
 from nearcube.raster.kernels.simd import (
     LANES,
+    WIDE_LANES,
+    Vector,
     broadcast,
     load,
-    reduce_or,
+    load_like,
+    load_wide,
+    pack_bits,
     select,
     store,
 )
 from nearcube.raster.kernels.tables import BLOCK_MISSING, INDEX_MAP, LAYER, SAMPLING, SUCCEEDED
 from nearcube.raster.kernels.windows import WINDOW_OFFSET, read_window
+
+
+@inline
+def _place_values(
+    values: Vector, index: int, owners: Pointer, owner: int, is_first: int, plane: Pointer, nodata: float
+) -> Vector:
+    values = select(load_like(owners, index, values) == owner, values, nodata)
+    if not is_first:
+        current = load_like(plane, index, values)
+        values = select(current == nodata, values, current)
+    store(plane, index, values)
+    return values
 
 
 @subroutine
@@ -33,26 +49,26 @@ def _place_nearest(
     index_map = get_row(get_row(job.sampling, SAMPLING).index_map, INDEX_MAP)
     stride, owner, is_first, clear_state = index_map.stride, job.owner, job.is_first, job.clear_state
     contiguous_end = stride - LANES if index_map.is_contiguous else 0
-    empty = broadcast(nodata, plane)
-    has_clear = has_nodata = empty != empty
+    wide_end = contiguous_end & -WIDE_LANES
+    clear_bits = nodata_bits = 0
     for row in range(rows[0], rows[1]):
         base, offsets = locate_row(index_map, window, row)
-        first_offset = offsets[0]
-        for column in range(0, stride, LANES):
-            index = row * stride + column
+        first_offset, start = offsets[0], row * stride
+        for column in range(0, wide_end, WIDE_LANES):
+            wide = load_wide(base, first_offset + column)
+            wide = _place_values(wide, start + column, owners, owner, is_first, plane, nodata)
+            clear_bits |= pack_bits(wide == clear_state)
+            nodata_bits |= pack_bits(wide == nodata)
+        for column in range(wide_end, stride, LANES):
             if column < contiguous_end:
                 values = load(base, first_offset + column)
             else:
                 values = gather(base, load(offsets, column))
-            values = select(load(owners, index) == owner, values, empty)
-            if not is_first:
-                current = load(plane, index)
-                values = select(current == empty, values, current)
-            store(plane, index, values)
-            has_clear |= values == clear_state
-            has_nodata |= values == empty
-    job.has_clear |= reduce_or(has_clear)
-    job.has_nodata |= reduce_or(has_nodata)
+            values = _place_values(values, start + column, owners, owner, is_first, plane, nodata)
+            clear_bits |= pack_bits(values == clear_state)
+            nodata_bits |= pack_bits(values == nodata)
+    job.has_clear |= clear_bits != 0
+    job.has_nodata |= nodata_bits != 0
 
 
 @inline

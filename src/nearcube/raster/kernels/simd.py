@@ -150,6 +150,13 @@ def load_wide(_: Any, pointer: Any, index: Any) -> Any:
 
 
 @intrinsic
+def load_like(_: Any, pointer: Any, index: Any, example: Any) -> Any:
+    """Return as many elements from `pointer[index]` on as the vector `example` has lanes."""
+    signature, generate = _type_load(pointer, example.count)
+    return signature.return_type(*signature.args, example), generate
+
+
+@intrinsic
 def store(_: Any, pointer: Any, index: Any, vector: Any) -> Any:
     """Write `vector`, which must have the element type of `pointer`, from `pointer[index]` on."""
 
@@ -231,6 +238,29 @@ def take(_: Any, source: Any, indices: Any) -> Any:
 
 
 @intrinsic
+def take_pairs(_: Any, pointer: Any, indices: Any) -> Any:
+    """Return `pointer[indices]` and `pointer[indices + 1]`, with one load for each lane."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        pair_type = ir.IntType(2 * pointer.dtype.bitwidth)
+        pairs = ir.Constant(ir.VectorType(pair_type, indices.count), ir.Undefined)
+        for lane in map(_INT32, range(indices.count)):
+            address = builder.gep(arguments[0], [builder.extract_element(arguments[1], lane)])
+            pair = builder.load(builder.bitcast(address, pair_type.as_pointer()), align=1, typ=pair_type)
+            pairs = builder.insert_element(pairs, pair, lane)
+        values = builder.bitcast(
+            pairs, ir.VectorType(context.get_value_type(pointer.dtype), 2 * indices.count)
+        )
+        masks = (
+            ir.VectorType(_INT32, indices.count)([*range(start, 2 * indices.count, 2)]) for start in (0, 1)
+        )
+        halves = [builder.shuffle_vector(values, values, mask) for mask in masks]
+        return context.make_tuple(builder, signature.return_type, halves)
+
+    return types.UniTuple(_VectorType(pointer.dtype, indices.count), 2)(pointer, indices), generate
+
+
+@intrinsic
 def get_lane(_: Any, vector: Any, index: Any) -> Any:
     """Return lane `index` of `vector`."""
     return vector.dtype(vector, types.int64), lambda _, builder, __, values: builder.extract_element(*values)
@@ -256,6 +286,24 @@ def minimum(_: Any, left: Any, right: Any) -> Any:
 def maximum(_: Any, left: Any, right: Any) -> Any:
     """Return the larger of each pair of lanes, ignoring a NaN."""
     return _type_lanewise(("smax", "umax", "maxnum"), left, right)
+
+
+@intrinsic
+def midpoint(_: Any, left: Any, right: Any) -> Any:
+    """Return the mean of each pair of lanes, without overflow. Integers are rounded half to even."""
+
+    def average_integers(left: Vector, right: Vector) -> Vector:
+        rounded_down = (left & right) + ((left ^ right) >> 1)
+        return rounded_down + ((left ^ right) & rounded_down & 1)
+
+    def average_floats(left: Vector, right: Vector) -> Vector:
+        return left * 0.5 + right * 0.5
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        function = average_floats if isinstance(left.dtype, types.Float) else average_integers
+        return context.compile_internal(builder, function, signature, arguments)
+
+    return left(left, right), generate
 
 
 @intrinsic

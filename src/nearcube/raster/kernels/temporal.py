@@ -5,22 +5,64 @@
 
 import numpy as np
 
-from nearcube.raster.kernels.jit import kernel
-from nearcube.raster.kernels.memory import Array, get_pointer, offset_pointer
+from nearcube.raster.kernels.jit import inline, kernel, subroutine
+from nearcube.raster.kernels.memory import Array, Pointer, get_pointer, offset_pointer
 from nearcube.raster.kernels.simd import (
     LANES,
     WIDE_LANES,
+    Vector,
     broadcast,
     convert,
     load,
     load_wide,
     maximum,
+    midpoint,
     minimum,
     reduce_or,
     select,
     store,
 )
 from nearcube.raster.kernels.tables import NODATA
+
+_MAX_REGISTER_DEPTH = 7  # Covers a month at a revisit of five days.
+
+
+@inline
+def _sort_pair(left: Vector, right: Vector) -> tuple[Vector, Vector]:
+    return select(left < right, left, right), select(left < right, right, left)
+
+
+@inline
+def _load_level(source: Pointer, level: int, depth: int, size: int, empty: Vector) -> Vector:
+    return load_wide(source, level * size) if level < depth else empty
+
+
+@subroutine
+def _compute_shallow_medians(stack: Pointer, depth: int, size: int, nodata: float, output: Pointer) -> None:
+    """Sort in registers, after padding the stack with nodata to `_MAX_REGISTER_DEPTH`."""
+    for index in range(0, size, WIDE_LANES):
+        source = offset_pointer(stack, index)
+        empty = broadcast(nodata, load_wide(source, 0))
+        a, g = _sort_pair(load_wide(source, 0), _load_level(source, 6, depth, size, empty))
+        c, d = _sort_pair(
+            _load_level(source, 2, depth, size, empty), _load_level(source, 3, depth, size, empty)
+        )
+        e, f = _sort_pair(
+            _load_level(source, 4, depth, size, empty), _load_level(source, 5, depth, size, empty)
+        )
+        (a, c), (b, e), (d, g) = (
+            _sort_pair(a, c),
+            _sort_pair(_load_level(source, 1, depth, size, empty), e),
+            _sort_pair(d, g),
+        )
+        (a, b), (c, f), (d, e) = _sort_pair(a, b), _sort_pair(c, f), _sort_pair(d, e)
+        (b, c), (e, g) = _sort_pair(b, c), _sort_pair(e, g)
+        (c, d), (e, f) = _sort_pair(c, d), _sort_pair(e, f)
+        (b, c), (d, e), (f, g) = _sort_pair(b, c), _sort_pair(d, e), _sort_pair(f, g)
+        # Nodata sorts first, and each nodata value moves the middle up by half a rank.
+        lower = select(f == empty, g, select(d == empty, f, select(b == empty, e, d)))
+        upper = select(e == empty, g, select(c == empty, f, select(a == empty, e, d)))
+        store(output, index, midpoint(lower, upper))
 
 
 @kernel
@@ -33,6 +75,10 @@ def compute_medians(
     for plane in range(len(output)):
         source = offset_pointer(get_pointer(stack, stack), bounds[plane] * size)
         depth = bounds[plane + 1] - bounds[plane]
+        if 0 < depth <= _MAX_REGISTER_DEPTH:
+            target = offset_pointer(get_pointer(output, output), plane * size)
+            _compute_shallow_medians(source, depth, size, nodata, target)
+            continue
         network, network_length = get_pointer(networks[plane, 0], np.int32), networks[plane, 1]
         for index in range(0, size, WIDE_LANES):
             empty = broadcast(nodata, load_wide(source, index))
@@ -54,7 +100,7 @@ def compute_medians(
                     values = load_wide(tile, level * WIDE_LANES)
                     lower = select(lower_ranks == level, values, lower)
                     upper = select(upper_ranks == level, values, upper)
-                lower = convert(convert(lower, np.float32) * 0.5 + convert(upper, np.float32) * 0.5, tile)
+                lower = midpoint(lower, upper)
             store(get_pointer(output, output), plane * size + index, lower)
 
 

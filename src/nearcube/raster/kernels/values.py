@@ -3,15 +3,17 @@
 import numpy as np
 
 from nearcube.raster.kernels.jit import inline, subroutine
-from nearcube.raster.kernels.memory import Pointer, Row, get_pointer, get_row
+from nearcube.raster.kernels.memory import Pointer, Row, get_pointer, get_row, offset_pointer
 from nearcube.raster.kernels.simd import (
     LANE_INDICES,
     LANES,
+    WIDE_LANES,
     Vector,
     absolute,
     broadcast,
     convert,
     load,
+    load_wide,
     maximum,
     minimum,
     reduce_and,
@@ -67,6 +69,12 @@ def _classify_samples(samples: Vector, nodata: float, rule: Row, clear_state: in
     return select(has_data, select(is_clear, broadcast(clear_state, np.int16), REJECTED), NODATA)
 
 
+@inline
+def _store_shifted(words: Vector, bias: float, source_nodata: float, output: Pointer, index: int) -> None:
+    shifted = convert(minimum(words, 32767 - int(bias)) + int(bias), output)
+    store(output, index, select(words == int(source_nodata), NODATA, shifted))
+
+
 @subroutine
 def convert_block(
     layer: Row, planes: Pointer, size: int, row_count: int, output: Pointer, stride: int, nodata: float
@@ -79,10 +87,12 @@ def convert_block(
     if is_shift and has_word_nodata and plane_count == 1 and kind == UNSIGNED:
         # Sentinel-2: the result of the general case, in 16-bit arithmetic.
         for row in range(row_count):
+            target = offset_pointer(output, row * stride)
+            if size == WIDE_LANES:
+                _store_shifted(load_wide(planes, row * size), bias, source_nodata, target, 0)
+                continue
             for column in range(0, size, LANES):
-                words = load(planes, row * size + column)
-                shifted = convert(minimum(words, 32767 - int(bias)) + int(bias), output)
-                store(output, row * stride + column, select(words == int(source_nodata), nodata, shifted))
+                _store_shifted(load(planes, row * size + column), bias, source_nodata, target, column)
         return
     limit = 32767.0 if nodata == NODATA else _FLOAT32_MAX
     for row in range(row_count):
