@@ -1,9 +1,12 @@
 """A Cloud Optimized GeoTIFF writer whose time and memory depend on the tiles with data, not on the extent."""
 
 import io
+import os
 import struct
 import tempfile
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections import deque
+from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import lru_cache
 from itertools import product
@@ -38,6 +41,8 @@ _LAYOUT = (
 )
 _STRUCTURAL_METADATA = b"GDAL_STRUCTURAL_METADATA_SIZE=%06d bytes\n%s" % (len(_LAYOUT), _LAYOUT)
 _FIRST_IFD_OFFSET = 200
+_MAX_THREAD_COUNT = 8  # With this many compressing threads, rendering is the limit.
+_MAX_PENDING_BYTES = 32 << 20
 
 
 @dataclass(frozen=True)
@@ -71,6 +76,23 @@ class _Level:
         self.spool_offsets: dict[TileIndex, int] = {}
 
 
+_PyramidTile = tuple[_Level, TileIndex, Tile]
+_CompressedTile = tuple[_Level, TileIndex, bytes]
+
+
+def _map_in_threads(
+    compress_tile: Callable[[_PyramidTile], _CompressedTile], tiles: Iterable[_PyramidTile]
+) -> Iterator[_CompressedTile]:
+    """Yield the results in order, taking at most `_MAX_PENDING_BYTES` of `tiles` in advance."""
+    pending: deque[Future[_CompressedTile]] = deque()
+    with ThreadPoolExecutor(min(os.cpu_count() or 1, _MAX_THREAD_COUNT)) as executor:
+        for level, index, tile in tiles:
+            pending.append(executor.submit(compress_tile, (level, index, tile)))
+            if len(pending) * tile.nbytes > _MAX_PENDING_BYTES:
+                yield pending.popleft().result()
+        yield from map(Future.result, pending)
+
+
 def write_sparse_cog(
     path: Path,
     profile: RasterProfile,
@@ -79,10 +101,10 @@ def write_sparse_cog(
 ) -> None:
     """Write a BigTIFF with nearest-neighbour overviews. Tiles that are not rendered take no space.
 
-    `render_tile` is called once for each of `tile_indices`, in Z-order, and may return None.
+    `render_tile` is called once for each of `tile_indices`, in Z-order, and returns a new array or None.
     """
     with tempfile.TemporaryFile(dir=path.parent) as spool, path.open("wb") as output:
-        _write_cog(output, spool, profile, tile_indices, render_tile)
+        _write_cog(output, spool, profile, tile_indices, render_tile, _map_in_threads)
 
 
 def encode_cog(
@@ -121,27 +143,35 @@ def _write_cog(
     profile: RasterProfile,
     tile_indices: Collection[TileIndex],
     render_tile: Callable[[TileIndex], Tile | None],
+    map_tiles: Callable[..., Iterable[_CompressedTile]] = map,
 ) -> None:
     levels = [_Level(profile, 0, tile_indices)]
     while levels[-1].sizes.size > 1:
         levels.append(_Level(profile, len(levels), tile_indices))
 
-    def build_tile(level: _Level, index: TileIndex, spool: IO[bytes]) -> Tile | None:
+    def build_tile(level: _Level, index: TileIndex) -> Generator[_PyramidTile, None, Tile | None]:
+        """Yield the descendants of a tile and the tile, and return the tile."""
         if index not in level.candidates:
             return None
         tile = None if level.depth else render_tile(index)
         half = profile.tile_size // 2
         for row, column in np.ndindex(2, 2) if level.depth else ():
-            child = build_tile(levels[level.depth - 1], (2 * index[0] + row, 2 * index[1] + column), spool)
+            child_index = 2 * index[0] + row, 2 * index[1] + column
+            child = yield from build_tile(levels[level.depth - 1], child_index)
             if child is not None:
                 tile = profile.create_tile() if tile is None else tile
                 tile[row * half :, column * half :][:half, :half] = child[::2, ::2]
         if tile is not None:
-            level.spool_offsets[index] = spool.tell()
-            level.sizes[index] = spool.write(_COMPRESSORS[profile.compression](tile))
+            yield level, index, tile
         return tile
 
-    build_tile(levels[-1], (0, 0), spool)
+    def compress_tile(item: _PyramidTile) -> _CompressedTile:
+        level, index, tile = item
+        return level, index, _COMPRESSORS[profile.compression](tile)
+
+    for level, index, data in map_tiles(compress_tile, build_tile(levels[-1], (0, 0))):
+        level.spool_offsets[index] = spool.tell()
+        level.sizes[index] = spool.write(data)
     output.seek(len(_encode_header(profile, levels)))
     for level in reversed(levels):
         for index, spool_offset in sorted(level.spool_offsets.items()):
