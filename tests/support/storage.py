@@ -12,6 +12,7 @@ from nearcube.catalog.tokens import TokenTable
 from nearcube.service.peers import PeerSession
 from nearcube.service.server import create_application, start_server
 from nearcube.spec.settings import CatalogSettings, NodeSettings
+from nearcube.storage import metrics
 from nearcube.storage.context import StorageContext
 from nearcube.storage.disk import DiskBudget
 from nearcube.storage.marker import ObjectHeader
@@ -67,6 +68,8 @@ class StorageNode:
         self.context = StorageContext(settings, self.catalog, peers, disk)
         self.store = self.context.store
         self.service = ObjectService(self.context)
+        # The gauge is global, and would fail a later test's /metrics once this directory is deleted.
+        self._resources.callback(metrics.DISK_BYTES.labels("free").set_function, int)
         await self.service.reconcile_disk()
         application = create_application(TokenTable(self.catalog, settings.cluster_token).authenticate)
         self.service.add_routes(application)
@@ -109,9 +112,9 @@ class StorageNode:
 
 
 @asynccontextmanager
-async def start_storage_nodes(directory, node_count, quotas=None):
+async def start_storage_nodes(directory, node_count, quotas=None, tls=None):
     nodes = [
-        StorageNode(directory, f"node{index}", min(node_count, 2), (quotas or {}).get(index))
+        StorageNode(directory, f"node{index}", min(node_count, 2), (quotas or {}).get(index), tls)
         for index in range(node_count)
     ]
     async with AsyncExitStack() as resources:
