@@ -8,10 +8,19 @@ import os
 from contextlib import suppress
 
 _BLOCK_BYTES = 1 << 20
+_HUGE_PAGE_BYTES = 2 << 20
 _DIRECT_FLAG = getattr(os, "O_DIRECT", 0)
 
 # Mapping and touching a new buffer costs more than writing a small object.
 _free_buffers: list[memoryview] = []
+
+
+def _create_buffer() -> memoryview:
+    """Return a huge page if possible: a direct write from scattered pages is split into many requests."""
+    buffer = mmap.mmap(-1, _HUGE_PAGE_BYTES, mmap.MAP_PRIVATE)
+    with suppress(OSError, AttributeError):
+        buffer.madvise(mmap.MADV_HUGEPAGE)
+    return memoryview(buffer)
 
 
 class BlockWriter:
@@ -19,11 +28,12 @@ class BlockWriter:
 
     def __init__(self, path: str | os.PathLike[str], is_direct: bool = False) -> None:
         self._file = io.FileIO(path, "x")
+        self._block_bytes = _HUGE_PAGE_BYTES if is_direct else _BLOCK_BYTES
         self._buffered_bytes = 0
         try:
             self._buffer = _free_buffers.pop()
         except IndexError:
-            self._buffer = memoryview(mmap.mmap(-1, _BLOCK_BYTES, mmap.MAP_PRIVATE))
+            self._buffer = _create_buffer()
         self._is_direct = False
         if is_direct:
             with suppress(OSError):
@@ -33,11 +43,11 @@ class BlockWriter:
         """Append `data` and return its size."""
         remainder = memoryview(data)
         while remainder:
-            size = min(len(remainder), _BLOCK_BYTES - self._buffered_bytes)
+            size = min(len(remainder), self._block_bytes - self._buffered_bytes)
             self._buffer[self._buffered_bytes : self._buffered_bytes + size] = remainder[:size]
             self._buffered_bytes += size
             remainder = remainder[size:]
-            if self._buffered_bytes == _BLOCK_BYTES:
+            if self._buffered_bytes == self._block_bytes:
                 self._write_buffer()
         return len(data)
 
