@@ -9,9 +9,11 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from typing import Any, NamedTuple
 
+import numpy as np
 import rasterio
 from numpy.typing import NDArray
 from rasterio._err import CPLE_BaseError
+from rasterio.enums import MaskFlags
 from rasterio.errors import CRSError, NotGeoreferencedWarning, RasterioError
 
 from nearcube.raster.pack_blocks import RasterHeader
@@ -50,17 +52,29 @@ def _open_dataset(data: bytes) -> Iterator[Any]:
         raise SourceFormatError(f"the file cannot be decoded: {error.__cause__ or error}") from None
 
 
+def _get_masked_dtype(dataset: Any) -> str | None:
+    """Return the type that holds the pixels and NaN, if an alpha band or an internal mask marks nodata."""
+    if dataset.nodata is not None:
+        return None
+    flags = dataset.mask_flag_enums[0]
+    has_mask = MaskFlags.per_dataset in flags and MaskFlags.nodata not in flags
+    return np.promote_types(dataset.dtypes[0], "float32").name if has_mask else None
+
+
 def read_header(data: bytes) -> tuple[RasterHeader, int]:
     """Return the header and the band count of a file. For a TIFF file, `data` may end after the header."""
     with _open_dataset(data) as dataset:
         if not dataset.crs or dataset.transform.is_identity or dataset.transform.is_degenerate:
             raise SourceFormatError("the file has no CRS or no geotransform of its own")
+        if not (dataset.crs.is_geographic or dataset.crs.is_projected):
+            raise SourceFormatError("the file's CRS is neither geographic nor projected")
         if dataset.dtypes[0].startswith("complex"):
             raise SourceFormatError(f"the data type {dataset.dtypes[0]} is not supported")
         epsg = dataset.crs.to_epsg(confidence_threshold=100)
         crs = f"EPSG:{epsg}" if epsg else dataset.crs.to_wkt()
+        dtype = _get_masked_dtype(dataset) or dataset.dtypes[0]
         header = RasterHeader(
-            crs, dataset.transform[:6], dataset.width, dataset.height, dataset.dtypes[0], dataset.nodata
+            crs, dataset.transform[:6], dataset.width, dataset.height, dtype, dataset.nodata
         )
         return header, dataset.count
 
@@ -68,5 +82,7 @@ def read_header(data: bytes) -> tuple[RasterHeader, int]:
 def read_windows(data: bytes, windows: Iterable[Window]) -> Iterator[NDArray[Any]]:
     """Yield the (band, row, column) pixels of each of `windows`."""
     with _open_dataset(data) as dataset:
+        dtype = _get_masked_dtype(dataset)
         for row, column, height, width in windows:
-            yield dataset.read(window=((row, row + height), (column, column + width)))
+            pixels = dataset.read(window=((row, row + height), (column, column + width)), masked=bool(dtype))
+            yield pixels.astype(dtype).filled(np.nan) if dtype else pixels

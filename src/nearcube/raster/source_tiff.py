@@ -1,4 +1,4 @@
-"""The layout of a TIFF file's full-resolution image, read from its first directory."""
+"""The layout of a TIFF file's full-resolution image, read from its directories."""
 
 import struct
 from dataclasses import dataclass
@@ -15,6 +15,9 @@ RASTER_SIGNATURES = TIFF_SIGNATURES + JPEG2000_SIGNATURES
 USUAL_HEADER_BYTES = 16 << 10
 MAX_HEADER_BYTES = 4 << 20  # A header that ends later follows the pixels, so the file is read whole.
 
+_MAX_DIRECTORY_COUNT = 64
+_MASK_SUBFILE = 4  # A flag of _SUBFILE_TYPE.
+_SUBFILE_TYPE, _GDAL_NODATA = 254, 42113
 _WIDTH, _HEIGHT, _BITS_PER_SAMPLE, _COMPRESSION, _PHOTOMETRIC, _FILL_ORDER = 256, 257, 258, 259, 262, 266
 _SAMPLES_PER_PIXEL, _PLANAR_CONFIGURATION, _PREDICTOR, _SAMPLE_FORMAT = 277, 284, 317, 339
 _TILE_WIDTH, _TILE_HEIGHT, _TILE_OFFSETS, _TILE_BYTE_COUNTS = 322, 323, 324, 325
@@ -75,9 +78,9 @@ class TileGrid:
 class TiffLayout:
     """Where the pixels are, and how they are encoded."""
 
-    header_size: int  # The directory and its values lie before this offset.
+    header_size: int  # The directories and their values lie before this offset.
     header_key: bytes  # Equal for files whose size, type, georeferencing and nodata value are equal.
-    grid: TileGrid | None  # None for a file with strips.
+    grid: TileGrid | None  # None for a file with strips or an internal mask, which is read whole.
     is_deflated: bool  # Then each tile ends with a checksum of its pixels.
     is_directly_decodable: bool  # One band of little-endian deflated samples, at most with differencing.
     has_differencing: bool
@@ -86,7 +89,9 @@ class TiffLayout:
 def parse_tiff_layout(prefix: bytes | memoryview) -> TiffLayout:
     """Parse the first bytes of a TIFF file. Raise `IncompleteHeaderError` if more are required."""
     order = "<" if prefix[:2] == b"II" else ">"
-    tags, header_size = _read_tags(memoryview(prefix), order)
+    (tags, *other_directories), header_size = _read_directories(memoryview(prefix), order)
+    # The flag is in the lowest byte and the others are 0, so the sum is right for either byte order.
+    has_mask = any(sum(other.get(_SUBFILE_TYPE, (0, b""))[1]) & _MASK_SUBFILE for other in other_directories)
 
     def get_values(tag: int) -> NDArray[Any]:
         if tag not in tags or not tags[tag][1]:
@@ -99,7 +104,7 @@ def parse_tiff_layout(prefix: bytes | memoryview) -> TiffLayout:
     sample_count, predictor = get_value(_SAMPLES_PER_PIXEL, 1), get_value(_PREDICTOR, 1)
     tile_height, tile_width = get_value(_TILE_HEIGHT, 0), get_value(_TILE_WIDTH, 0)
     grid = None
-    if tile_height and tile_width and tile_height % 16 == tile_width % 16 == 0:
+    if tile_height and tile_width and tile_height % 16 == tile_width % 16 == 0 and not has_mask:
         column_count = -(-get_value(_WIDTH) // tile_width)
         plane_count = sample_count if get_value(_PLANAR_CONFIGURATION, 1) == 2 else 1
         shape = plane_count, column_count * -(-get_value(_HEIGHT) // tile_height)
@@ -117,14 +122,14 @@ def parse_tiff_layout(prefix: bytes | memoryview) -> TiffLayout:
         in ((32, 64) if get_value(_SAMPLE_FORMAT, 1) == 3 else (8, 16, 32, 64))
         and predictor in (1, 2)
     )
-    header_key = b"".join(
+    header_key = bytes([has_mask]) + b"".join(
         b"%d:%d:%b" % (tag, len(value), value) for tag, (_, value) in tags.items() if tag not in _CONTENT_TAGS
     )
     return TiffLayout(header_size, header_key, grid, is_deflated, is_directly_decodable, predictor == 2)
 
 
-def _read_tags(prefix: memoryview, order: str) -> tuple[dict[int, tuple[int, bytes]], int]:
-    """Return the element size and the bytes of each tag's value, and the end of the last byte read."""
+def _read_directories(prefix: memoryview, order: str) -> tuple[list[dict[int, tuple[int, bytes]]], int]:
+    """Return each directory's element size and value bytes by tag, and the end of the last byte read."""
     header_size = 0
 
     def read_bytes(offset: int, size: int) -> memoryview:
@@ -139,16 +144,23 @@ def _read_tags(prefix: memoryview, order: str) -> tuple[dict[int, tuple[int, byt
     counter = struct.Struct(order + ("Q" if is_big else "H"))
     entry = struct.Struct(order + ("HHQ8s" if is_big else "HHI4s"))
     (directory_offset,) = pointer.unpack(read_bytes(pointer.size, pointer.size))
-    (entry_count,) = counter.unpack(read_bytes(directory_offset, counter.size))
-    entries = read_bytes(directory_offset + counter.size, entry_count * entry.size + pointer.size)
-    tags, locations = {}, []
-    for tag, type_code, count, value in entry.iter_unpack(entries[: -pointer.size]):
-        element_size = _TYPE_SIZES.get(type_code, 1)
-        if element_size * count <= pointer.size:
-            tags[tag] = element_size, value[: element_size * count]
-        else:
-            locations.append((pointer.unpack(value)[0], element_size * count, element_size, tag))
-    # The farthest value first, so that one error states the whole size.
-    for offset, size, element_size, tag in sorted(locations, reverse=True):
-        tags[tag] = element_size, bytes(read_bytes(offset, size))
-    return tags, header_size
+    directories: list[dict[int, tuple[int, bytes]]] = []
+    while len(directories) < _MAX_DIRECTORY_COUNT:
+        (entry_count,) = counter.unpack(read_bytes(directory_offset, counter.size))
+        entries = read_bytes(directory_offset + counter.size, entry_count * entry.size + pointer.size)
+        tags, locations = {}, []
+        for tag, type_code, count, value in entry.iter_unpack(entries[: -pointer.size]):
+            element_size = _TYPE_SIZES.get(type_code, 1)
+            if element_size * count <= pointer.size:
+                tags[tag] = element_size, value[: element_size * count]
+            else:
+                locations.append((pointer.unpack(value)[0], element_size * count, element_size, tag))
+        # The farthest value first, so that one error states the whole size.
+        for offset, size, element_size, tag in sorted(locations, reverse=True):
+            tags[tag] = element_size, bytes(read_bytes(offset, size))
+        directories.append(tags)
+        (directory_offset,) = pointer.unpack(entries[-pointer.size :])
+        # Later directories may follow the pixels. Only a file without a nodata value needs its mask.
+        if not directory_offset or _GDAL_NODATA in directories[0]:
+            break
+    return directories, header_size

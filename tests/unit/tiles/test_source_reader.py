@@ -71,6 +71,24 @@ def test_unusual_layouts_equal_rasterio(shape, dtype, options):
     )
 
 
+@pytest.mark.parametrize("driver", ["GTiff", "COG"])
+@pytest.mark.parametrize("has_alpha", [False, True])
+def test_pixels_under_a_mask_band_are_nan(tmp_path, driver, has_alpha):
+    pixels = np.random.default_rng(0).integers(0, 3, (1 + has_alpha, 600, 150), np.uint8)
+    is_valid = pixels[-1] > 0 if has_alpha else np.tri(600, 150, dtype=bool)
+    path = tmp_path / "masked.tif"
+    path.write_bytes(encode_raster(pixels, **TILED | ({"alpha": "yes"} if has_alpha else {})))
+    decode_file(path.read_bytes())  # Caches the header, which an internal mask leaves unchanged.
+    if not has_alpha:
+        with rasterio.Env(GDAL_TIFF_INTERNAL_MASK=True), rasterio.open(path, "r+") as dataset:
+            dataset.build_overviews([2])
+            dataset.write_mask(is_valid)
+    if driver == "COG":
+        rasterio.shutil.copy(path, path := tmp_path / "cog.tif", driver)
+    decoded = decode_window(decode_file(path.read_bytes())[0], 0, 0, 600, 150)
+    np.testing.assert_array_equal(decoded, np.where(is_valid, pixels[0], np.nan))
+
+
 def test_header_after_the_pixels(tmp_path):
     path = tmp_path / "edited.tif"
     path.write_bytes(
@@ -103,6 +121,8 @@ def test_truncated_file_is_refused(options, size):
 def test_file_without_crs_is_refused():
     with pytest.raises(SourceFormatError, match="no CRS"):
         decode_file(encode_raster(np.ones((16, 16), np.uint8), crs=None))
+    with pytest.raises(SourceFormatError, match="neither geographic nor projected"):
+        decode_file(encode_raster(np.ones((16, 16), np.uint8), crs='LOCAL_CS["site"]'))
 
 
 def test_virtual_raster_cannot_name_a_local_file(tmp_path):
