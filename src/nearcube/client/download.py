@@ -14,13 +14,14 @@ from nearcube.client import artifacts, download_directory
 from nearcube.client.download_directory import RECEIPT_VERSION, Receipt, StagedCell
 from nearcube.client.progress import ProgressLine, format_bytes
 from nearcube.errors import ConflictError, InvalidRequestError, UnavailableError
+from nearcube.spec.artifact_files import CUBE_DIRECTORY
 from nearcube.spec.encoding import Record
 from nearcube.spec.results import Manifest, ObjectLocation
 from nearcube.storage.remote import RemoteObjects, StreamedObject
 
 _MAX_STREAM_COUNT = 32
 _PUBLICATION_INTERVAL = 0.1
-_GROUP_FILES = {2: "cube.zarr/.zgroup", 3: "cube.zarr/zarr.json"}  # By Zarr format.
+_GROUP_FILES = {2: f"{CUBE_DIRECTORY}/.zgroup", 3: f"{CUBE_DIRECTORY}/zarr.json"}  # By Zarr format.
 
 
 class DownloadSummary(Record, frozen=True):
@@ -162,7 +163,7 @@ class _Transfer:
             self.failure = str(error)
 
     def _stage_object(self, streamed: StreamedObject, cell: StagedCell) -> None:
-        prefix = "cube.zarr/" if streamed.marker.header.kind == "cube" else ""
+        prefix = f"{CUBE_DIRECTORY}/" if streamed.marker.header.kind == "cube" else ""
         file_sizes = {prefix + name: streamed.marker.get_file_size(name) for name in streamed.marker.files}
         paths = {
             name: f"{cell.staged_directory}/{download_directory.get_staged_name(name)}"
@@ -182,6 +183,8 @@ class _Transfer:
                             self.byte_count += len(part.data)
         except UnavailableError as error:
             self.failure = str(error)
+            for path in paths.values():  # The next transfer may be of another attempt, with shorter files.
+                Path(path).unlink(missing_ok=True)
             return
         if prefix and self._zarr_format == 2:
             from nearcube.client.zarr_v2 import convert_cube  # Other downloads do not import NumPy.
