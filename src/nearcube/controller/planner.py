@@ -12,7 +12,7 @@ import shapely
 from numpy.typing import NDArray
 
 from nearcube.controller.plan import Plan, PlanCell, PlanGroup, PlanScene, StampTemplate, order_cell_scenes
-from nearcube.errors import InvalidRequestError, NearcubeError
+from nearcube.errors import InvalidRequestError
 from nearcube.sources.discovery import find_scenes
 from nearcube.sources.errors import ArchiveResponseError, ArchiveUnavailableError
 from nearcube.sources.recipes import resolve_recipe
@@ -32,7 +32,7 @@ from nearcube.spec.request import (
     parse_request,
 )
 from nearcube.spec.request_features import check_features
-from nearcube.spec.results import FailureReason
+from nearcube.spec.results import CellFailureError, FailureReason
 from nearcube.spec.scenes import IMPORT_SCHEME, Scene, pack_scene, unpack_scene
 from nearcube.spec.source import Source
 from nearcube.spec.stamps import ModelSpec
@@ -40,16 +40,12 @@ from nearcube.spec.stamps import ModelSpec
 _JOIN_BATCH_GROUPS = 100  # Bounds the number of (cell, footprint) pairs in memory.
 
 
-class PlanningError(NearcubeError):
+class PlanningError(CellFailureError):
     """Planning failed for a `reason` that fails every cell."""
 
     def __init__(self, reason: FailureReason, message: str) -> None:
         super().__init__(reason, message)
-        self.reason = reason
         self.http_status = 400 if reason == "model_error" else 424
-
-    def __str__(self) -> str:
-        return str(self.args[1])
 
 
 class SearchDeniedError(PlanningError):

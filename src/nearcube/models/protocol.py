@@ -4,20 +4,12 @@ from typing import Literal
 
 from nearcube.errors import NearcubeError
 from nearcube.spec.encoding import Record
-from nearcube.spec.results import FailureReason
+from nearcube.spec.results import CellFailureError
 from nearcube.spec.stamps import ModelSpec
 
 
-class ModelFailure(NearcubeError):
+class ModelFailure(CellFailureError):
     """A model did not load or predict. With the reason "worker_crashed", the model is not at fault."""
-
-    def __init__(self, reason: FailureReason, message: str) -> None:
-        super().__init__(reason, message)
-        self.reason = reason
-        self.message = message
-
-    def __str__(self) -> str:
-        return self.message
 
 
 class ModelContractError(NearcubeError):

@@ -5,12 +5,10 @@ from collections.abc import Iterable
 from nearcube.errors import InvalidRequestError
 from nearcube.sources.profiles import create_profile
 from nearcube.sources.profiles.base import Profile
-from nearcube.sources.validation import check_input, validate_source
+from nearcube.sources.validation import check_input
 from nearcube.spec.recipe import INDEX_INPUTS, Composite, MaskRule, OutputBand, ReadRule, Recipe
 from nearcube.spec.request import Request
 from nearcube.spec.source import MaskDefinition, Source
-
-__all__ = ["resolve_recipe", "validate_source"]
 
 _MAX_SCL_CLASS = 11
 

@@ -5,7 +5,7 @@ from typing import Literal
 
 from nearcube.errors import NearcubeError
 from nearcube.sources.transfer_spool import Spool
-from nearcube.spec.results import FailureReason
+from nearcube.spec.results import CellFailureError
 
 # "outage": no answer, a stall or a 5xx status. "throttled": 429. "denied": 401 or 403, which archives also
 # send for an expired signature and for too many connections. "rejected": another 4xx status.
@@ -13,15 +13,8 @@ from nearcube.spec.results import FailureReason
 FaultKind = Literal["outage", "throttled", "denied", "rejected", "invalid"]
 
 
-class GranuleError(NearcubeError):
+class GranuleError(CellFailureError):
     """A granule cannot be filled. The message never contains a credential."""
-
-    def __init__(self, reason: FailureReason, message: str) -> None:
-        super().__init__(reason, message)
-        self.reason: FailureReason = reason
-
-    def __str__(self) -> str:
-        return str(self.args[1])
 
 
 class TransferFault(NearcubeError):

@@ -2,6 +2,7 @@
 
 from typing import Literal
 
+from nearcube.errors import NearcubeError
 from nearcube.spec.cells import GeoBox
 from nearcube.spec.encoding import Record
 
@@ -24,6 +25,18 @@ FailureReason = Literal[
     "cancelled",
 ]
 FINAL_JOB_STATES = ("done", "failed", "cancelled")
+
+
+class CellFailureError(NearcubeError):
+    """Fails the cells that it affects with `reason`. Its `args` let it cross a process boundary."""
+
+    def __init__(self, reason: FailureReason, message: str) -> None:
+        super().__init__(reason, message)
+        self.reason: FailureReason = reason
+        self.message = message
+
+    def __str__(self) -> str:
+        return self.message
 
 
 class CellCounts(Record, frozen=True):

@@ -137,14 +137,6 @@ class RemoteObjects:
 
         return self._try_nodes(location.id, location.urls, read_from)[start - first : end - first]
 
-    def group_by_node(self, locations: Iterable[ObjectLocation]) -> list[list[ObjectLocation]]:
-        """Spread `locations` evenly over their nodes. Each group can be streamed by its own thread."""
-        groups: dict[str, list[ObjectLocation]] = {}
-        for location in locations:
-            urls = self._order_urls(sorted(location.urls, key=lambda url: len(groups.get(url, ()))))
-            groups.setdefault(urls[0] if urls else "", []).append(_replace_urls(location, urls))
-        return list(groups.values())
-
     def stream_objects(self, locations: Iterable[ObjectLocation]) -> Iterator[StreamedObject]:
         """Yield the objects at `locations` in any order, with one request for each node.
 
