@@ -21,7 +21,7 @@ FAULTS = [
 ]
 
 
-def select_victims(cluster, target):
+def select_target_members(cluster, target):
     """Return the members to fail. A follower is the one that the client uses, if the client uses one."""
     leader, *followers = names = cluster.order_leader_first()
     address = cluster.run(cluster.workload.catalog._selector.get_session()).endpoint.address
@@ -34,23 +34,23 @@ def select_victims(cluster, target):
 def measure_outage(cluster, kind, target):
     """Inject and end one fault, and return the outages of commits and of the watch, in seconds."""
     workload = cluster.workload
-    victims = select_victims(cluster, target)
+    target_names = select_target_members(cluster, target)
     timelines = (workload.acknowledgement_times, workload.watch_times)
     for times in timelines:
         del times[:-1]
     if kind == "pause":
-        cluster.send_signal(*victims, signal.SIGSTOP)
+        cluster.send_signal(*target_names, signal.SIGSTOP)
     elif kind == "partition":
-        cluster.isolated_names = set(victims)
+        cluster.isolated_names = set(target_names)
     else:
-        cluster.kill_members(*victims)
+        cluster.kill_members(*target_names)
     if kind != "restart":
         workload.wait_for_progress(40)
     cluster.isolated_names = set()
     if kind == "pause":
-        cluster.send_signal(*victims, signal.SIGCONT)
+        cluster.send_signal(*target_names, signal.SIGCONT)
     elif kind != "partition":
-        cluster.start_members(*victims)
+        cluster.start_members(*target_names)
     cluster.check_recovery()
     time.sleep(1.5)
     return [round(max(end - start for start, end in itertools.pairwise(times)), 2) for times in timelines]

@@ -182,18 +182,18 @@ def test_operator_recovers_from_the_loss_of_two_members(cluster):
 
 def inject_random_fault(cluster, generator, copies):
     """Inject one fault that damages at most one disk, and end it."""
-    victims = generator.sample(cluster.names, generator.choice([1, 1, 2, len(cluster.names)]))
+    target_names = generator.sample(cluster.names, generator.choice([1, 1, 2, len(cluster.names)]))
     kind = generator.choice(["kill", "kill", "pause", "partition"])
     if kind == "partition":
-        cluster.isolated_names = set(victims[:2])
+        cluster.isolated_names = set(target_names[:2])
     elif kind == "pause":
-        for name in victims:
+        for name in target_names:
             cluster.send_signal(name, signal.SIGSTOP)
     else:
-        cluster.kill_members(*victims)
+        cluster.kill_members(*target_names)
     time.sleep(generator.uniform(0, 2.5))
     cluster.isolated_names = set()
-    for name in victims:
+    for name in target_names:
         if kind == "kill":
             if name in copies:
                 cluster.replace_disk(name, copies.pop(name))

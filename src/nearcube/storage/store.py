@@ -57,7 +57,7 @@ class ObjectStore:
         self._directory = str(data_directory / _OBJECT_DIRECTORY)
         self._lock = threading.Lock()
         self._staged_paths: set[str] = set()
-        self._condemned: set[Copy] = set()
+        self._deletion_candidates: set[Copy] = set()
         self._pin_counts: Counter[str] = Counter()
         self._durable_directories: set[str] = set()
         shutil.rmtree(self._staging_directory, ignore_errors=True)
@@ -108,7 +108,7 @@ class ObjectStore:
         with self._lock:
             replaced_size = self.get_size(copy) or 0
             os.replace(staged_path, path)
-            self._condemned.discard(copy)
+            self._deletion_candidates.discard(copy)
             self.disk.object_bytes += size - replaced_size
         self.sync_name(copy)
 
@@ -173,18 +173,22 @@ class ObjectStore:
         """Return the ids of those `copies` that exist, and exempt them from the running sweep."""
         with self._lock:
             present = [copy for copy in copies if self.get_size(copy) is not None]
-            self._condemned.difference_update(present)
+            self._deletion_candidates.difference_update(present)
         return frozenset(copy.id for copy in present)
 
-    def condemn_copies(self, copies: Iterable[Copy]) -> None:
-        """Make `copies` the only ones that `delete_condemned` may delete."""
+    def set_deletion_candidates(self, copies: Iterable[Copy]) -> None:
+        """Make `copies` the only ones that `delete_candidate` may delete."""
         with self._lock:
-            self._condemned = set(copies)
+            self._deletion_candidates = set(copies)
 
-    def delete_condemned(self, copy: Copy) -> int:
-        """Delete `copy` if it is still condemned and is not pinned; return the bytes freed."""
+    def delete_candidate(self, copy: Copy) -> int:
+        """Delete `copy` if it is still a deletion candidate and is not pinned; return the bytes freed."""
         with self._lock:
-            return self._unlink(copy) if copy in self._condemned and copy.id not in self._pin_counts else 0
+            return (
+                self._unlink(copy)
+                if copy in self._deletion_candidates and copy.id not in self._pin_counts
+                else 0
+            )
 
     def delete_copy(self, copy: Copy) -> None:
         """Delete the damaged `copy`."""

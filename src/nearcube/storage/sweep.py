@@ -31,12 +31,12 @@ class Sweeper:
                 return SweepResult(0, 0)
             # A receipt given after this line exempts its copies. One given before it either has been used
             # when the records are read again below, or is invalidated by the registration.
-            await DISK_THREADS.run(self._store.condemn_copies, candidates)
+            await DISK_THREADS.run(self._store.set_deletion_candidates, candidates)
             await self._context.registration.register()
             check_failpoint("sweep.fenced")
             unneeded, _ = await self._classify_copies(candidates, keep_ids)
-            sizes = [size for size in await DISK_THREADS.map(self._store.delete_condemned, unneeded) if size]
-            await DISK_THREADS.run(self._store.condemn_copies, ())
+            sizes = [size for size in await DISK_THREADS.map(self._store.delete_candidate, unneeded) if size]
+            await DISK_THREADS.run(self._store.set_deletion_candidates, ())
         metrics.SWEPT_COPIES.inc(len(sizes))
         return SweepResult(len(sizes), sum(sizes))
 

@@ -157,15 +157,15 @@ class TileStore:
 
     def evict(self, byte_count: int) -> int:
         """Delete unprotected entries until `byte_count` bytes are freed. Return the bytes freed."""
-        victims, freed_bytes = {}, 0
+        evicted_entries, freed_bytes = {}, 0
         with self._lock_index() as index:
             for key, entry in index.iterate_by_use():
                 if freed_bytes >= byte_count:
                     break
                 if key not in self._use_counts:
-                    victims[key] = entry
+                    evicted_entries[key] = entry
                     freed_bytes += entry.size
-            self._delete_entries(victims)
+            self._delete_entries(evicted_entries)
         return freed_bytes
 
     @contextmanager
