@@ -112,7 +112,11 @@ def record_history(options, seed, directory):
                     assert injector.run_episode(faults), "the cluster did not recover"
                 if not cluster:
                     print(f"Inject faults during the next {options.duration} s.", flush=True)
-                    with history.record_operation("fault", name="external", role="machine"):
+                    with (
+                        # New predictions at all times show when commits resume after a fault.
+                        repeat_in_threads(history, [(workload.run_new_model, 0.2)] * 2),
+                        history.record_operation("fault", name="external", role="machine"),
+                    ):
                         time.sleep(options.duration)
             workload.run_final_audit()
             refused_count = sum(transfer.status == 412 for transfer in archive.archive.get_transfers())

@@ -105,9 +105,12 @@ class Workload:
         self._record_transfers("fault_free_transfers")
         self._reader.download_job(self._first_job_ids[0], is_required=True)
 
+    def run_new_model(self):
+        self.wait_for_jobs([self.submit_job(self._requests.create_base_variant(parameter=uuid.uuid4().hex))])
+
     def run_probe_job(self):
         """Require that a new job finishes, and that a saved one can be read."""
-        self.wait_for_jobs([self.submit_job(self._requests.create_base_variant(parameter=uuid.uuid4().hex))])
+        self.run_new_model()
         self._reader.download_job(self._first_job_ids[0], is_required=True)
 
     def run_job_cycle(self, generator):
