@@ -150,7 +150,8 @@ class SourceRaster:
                     continue
                 try:
                     data = self._read_bytes(offset, min(offset + size, self._size))
-                    if len(imagecodecs.deflate_decode(data, out=sample_bytes)) != samples.nbytes:
+                    decoded = imagecodecs.deflate_decode(data, out=sample_bytes)  # type: ignore[arg-type]
+                    if len(decoded) != samples.nbytes:
                         raise ValueError("it has too few pixels")
                 except (imagecodecs.DeflateError, ValueError) as error:
                     raise SourceFormatError(f"the tile at byte {offset} is damaged: {error}") from None

@@ -52,7 +52,7 @@ class Spool:
         if self.data is not None:
             return str(hash_function(self.data).hexdigest())
         with open(self.path, "rb", buffering=0) as file:
-            return hashlib.file_digest(file, hash_function).hexdigest()
+            return str(hashlib.file_digest(file, hash_function).hexdigest())
 
     def discard(self) -> None:
         """Delete the content."""
