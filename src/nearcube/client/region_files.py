@@ -9,7 +9,7 @@ import msgspec
 
 from nearcube.errors import InvalidRequestError
 from nearcube.spec import limits
-from nearcube.spec.region_forms import FeatureCollection, normalize_geojson
+from nearcube.spec.region_forms import FeatureCollection, convert_property, normalize_geojson
 from nearcube.spec.request import decode_json
 from nearcube.spec.request_values import suggest_name
 
@@ -48,7 +48,9 @@ def _read_parquet(path: Path) -> tuple[Any, str, Any]:
         if b"geo" not in (parquet_file.metadata.metadata or {}):
             raise ValueError("the file has no GeoParquet metadata")
         metadata = json.loads(parquet_file.metadata.metadata[b"geo"])
-        geometry_name = metadata["primary_column"]
+        geometry_name = metadata.get("primary_column")
+        if geometry_name not in parquet_file.schema_arrow.names:
+            raise ValueError(f"the file lacks its geometry column, {geometry_name!r}")
         column = metadata["columns"][geometry_name]
         if column["encoding"] != "WKB":
             raise ValueError(f"geometry encoding {column['encoding']!r} is not supported; save it as WKB")
@@ -97,7 +99,7 @@ def _convert_table(table: Any, geometry_name: str, crs_definition: Any) -> dict[
     authority = crs.to_authority()
     geometries = shapely.from_wkb(table[geometry_name].to_pylist(), on_invalid="fix")
     columns = table.drop_columns([geometry_name]).to_pydict()
-    columns = msgspec.json.decode(msgspec.json.encode(columns))
+    columns = msgspec.json.decode(msgspec.json.encode(columns, enc_hook=convert_property))
     features = [
         {
             "type": "Feature",

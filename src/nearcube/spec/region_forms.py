@@ -77,7 +77,8 @@ class FeatureCollection(Section):
         return list(range(len(ids))) if None in ids else ids
 
 
-def _convert_scalar(value: Any) -> Any:
+def convert_property(value: Any) -> Any:
+    """Return the JSON form of a feature's property that is a NumPy or pandas value."""
     if hasattr(value, "isoformat"):
         return value.isoformat()
     return value.tolist() if hasattr(value, "tolist") else str(value)
@@ -89,7 +90,7 @@ def normalize_geojson(value: Any) -> Any:
         return value
     document = value
     if hasattr(type(value), "__geo_interface__"):  # Properties may be NumPy or pandas scalars.
-        document = msgspec.to_builtins(value.__geo_interface__, enc_hook=_convert_scalar, str_keys=True)
+        document = msgspec.to_builtins(value.__geo_interface__, enc_hook=convert_property, str_keys=True)
     if not isinstance(document, Mapping) or "type" not in document:
         raise ValueError("expected a GeoJSON object with a 'type' member")
     crs = getattr(value, "crs", None) or document.get("crs") or WGS84

@@ -4,6 +4,7 @@ import shutil
 from pathlib import Path
 
 import geopandas
+import numpy as np
 import pytest
 import shapely
 
@@ -63,6 +64,11 @@ def test_layer_must_be_unambiguous(fields, tmp_path):
     with pytest.raises(InvalidRequestError, match="layers north, south; select one"):
         read_features(path)
     assert compute_digest(f"{path}#south") == compute_digest(fields[1:])
+
+
+def test_nanosecond_dates_become_text(fields, tmp_path):
+    fields.assign(sown=np.datetime64("2024-03-01", "ns")).to_parquet(tmp_path / "fields.parquet")
+    assert set(read_features(tmp_path / "fields.parquet").get_column("sown")) == {"2024-03-01T00:00:00"}
 
 
 def test_missing_crs_is_refused(fields, tmp_path):
