@@ -19,9 +19,10 @@ import imagecodecs
 import numpy as np
 
 from benchmarks.roofline import BAND_NAMES, create_store, measure_cpu
+from nearcube.raster.kernels.predictor import accumulate_rows
 from nearcube.raster.pack import Pack
 from nearcube.raster.pack_codec import decode_window
-from nearcube.raster.source_reader import SourceRaster, accumulate_rows
+from nearcube.raster.source_reader import SourceRaster
 from tests.support import rasters
 
 CROP_BANDS = ("B02", "B03", "B04", "B08", "B11", "B12")

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from nearcube.raster.caches import SizedCache
-from nearcube.raster.kernels.jit import kernel
+from nearcube.raster.kernels.predictor import accumulate_rows
 from nearcube.raster.pack_blocks import Blocks, Layer, RasterHeader, choose_block_size
 from nearcube.raster.pack_codec import encode_blocks
 from nearcube.raster.source_gdal import Window, read_header, read_windows
@@ -35,17 +35,6 @@ _STRIP_WINDOW_HEIGHT = 1024  # For files without TIFF tiles. Sentinel-2 JPEG 200
 ReadBytes = Callable[[int, int], bytes | memoryview]  # Returns file[start:end].
 
 _headers: SizedCache[bytes, tuple[RasterHeader, int]] = SizedCache(8 << 20)
-
-
-@kernel
-def accumulate_rows(differences: NDArray[Any], output: NDArray[Any], row: int, column: int) -> None:
-    """Undo horizontal differencing of a tile, into the window of `output` at `row`, `column`."""
-    for y in range(differences.shape[0]):
-        source, destination = differences[y], output[row + y, column:]
-        total = np.uint64(0)
-        for x in range(len(source)):
-            total += np.uint64(source[x])
-            destination[x] = total
 
 
 class SourceRaster:

@@ -325,6 +325,20 @@ def shift_pair_right(_: Any, high: Any, low: Any, bit_count: Any) -> Any:
 
 
 @intrinsic
+def accumulate_lanes(_: Any, vector: Any) -> Any:
+    """Return the running sums of the integer lanes."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        sums, count = arguments[0], vector.count
+        for shift in (1 << exponent for exponent in range(count.bit_length() - 1)):
+            mask = ir.VectorType(_INT32, count)([*range(count - shift, 2 * count - shift)])
+            sums = builder.add(sums, builder.shuffle_vector(sums.type(None), sums, mask))
+        return sums
+
+    return vector(vector), generate
+
+
+@intrinsic
 def reduce_add(_: Any, vector: Any) -> Any:
     """Return the sum of the integer lanes."""
     return _type_reduction("add", vector)
