@@ -20,6 +20,7 @@ import shapely
 from msgspec.structs import replace
 
 from benchmarks import max_ndvi_model
+from benchmarks.arithmetic_rates import SAMPLE_SIDE, measure_arithmetic_rates
 from benchmarks.workloads import create_pixel_workload, create_reference_workload
 from nearcube.raster.cog import encode_cog
 from nearcube.raster.dataset import open_cube
@@ -97,6 +98,18 @@ class Store:
             )
             parts += source.decode_tiles(list(range(source.grid.offsets.shape[1])))
         return rasters.write_pack(self.directory, parts).replace(self.directory / f"{scene.id}.pack")
+
+    def read_sample(self):
+        """Return the corner of the red band of the scene that has the most clear pixels there."""
+
+        def read_corner(scene, band, side):
+            with rasterio.open(self.get_cog_path(scene, band)) as dataset:
+                return dataset.read(1, window=((0, side), (0, side)))
+
+        def count_clear_pixels(scene):
+            return np.isin(read_corner(scene, MASK_BAND, SAMPLE_SIDE // 2), (4, 5)).sum()
+
+        return read_corner(max(self.scenes, key=count_clear_pixels), "B04", SAMPLE_SIDE)
 
     def create_recipe(self, names=BAND_NAMES, **settings):
         bands = tuple(OutputBand(name, (index,)) for index, name in enumerate(names))
@@ -213,10 +226,21 @@ def run_case(name, store, bandwidths, is_checked=True):
         path.unlink()
     read_size, decoded_size = np.sum([store.count_needed_bytes(recipe, *item) for item in work], axis=0)
     sizes = {"read": read_size, "copy": decoded_size + written_size, "write": written_size}
+    is_median = recipe.composite is not None and recipe.composite.method == "median"
+    computed_sizes = {
+        "checksum": read_size + written_size,
+        "decode": decoded_size,
+        "median": decoded_size * is_median,
+        "encode": written_size,
+    }
     milliseconds = {
         "build_ms": build_seconds[::2],  # Best, median and worst.
         "predict_ms": predict_seconds[::2],
         "roofline_ms": sum(size / bandwidths[kind] for kind, size in sizes.items()),
+        # Decoding and encoding replace the copy.
+        "roofline_with_arithmetic_ms": sum(
+            size / bandwidths[kind] for kind, size in (sizes | computed_sizes).items() if kind != "copy"
+        ),
     }
     return {
         "case": name,
@@ -246,12 +270,13 @@ def main():
     with tempfile.TemporaryDirectory() as directory:
         bandwidths = measure_bandwidths(directory)
         print(json.dumps({f"{name}_gb_per_s": round(rate / 1e9, 1) for name, rate in bandwidths.items()}))
-        stores = {}
+        stores, rates = {}, {}
         for name in arguments.cases:
             is_small = name.startswith("small")
             if is_small not in stores:
                 stores[is_small] = create_store(arguments.seed, Path(directory), is_small)
-            print(json.dumps(run_case(name, stores[is_small], bandwidths)), flush=True)
+                rates[is_small] = bandwidths | measure_arithmetic_rates(stores[is_small].read_sample())
+            print(json.dumps(run_case(name, stores[is_small], rates[is_small])), flush=True)
 
 
 if __name__ == "__main__":
