@@ -25,6 +25,7 @@ def create_parser():
     run.add_argument("--episodes", type=int, default=6, help="number of groups of concurrent faults")
     run.add_argument("--faults", nargs="+", metavar="NAME[:MODE[:FAILPOINT]]", help="inject these in turn")
     run.add_argument("--layout", choices=LAYOUTS, help="default: chosen by the seed")
+    run.add_argument("--large-files", action="store_true", help="2 MB granules, which are fetched by range")
     run.add_argument("--plant", choices=PLANTED_BUGS, help="run a copy of the source with this bug")
     run.add_argument("--isolated", type=int, nargs=1, help=argparse.SUPPRESS)  # The child process's seed.
     existing = run.add_argument_group("a cluster that already runs, whose faults you inject")

@@ -268,8 +268,12 @@ class FaultInjector:
                 self._cluster.list_machines("catalog") if name in RECOVERY_FAILPOINTS else [machine]
             ):
                 member.kill_processes("catalog")
-        if name.startswith(("fetch", "drop", "sweep")) and not poll_until(find_trigger, 2):
+        if name.startswith(("fetch", "sweep")) and not poll_until(find_trigger, 2):
             threading.Thread(target=self._workload.collect_garbage, args=[True], daemon=True).start()
+        if name.startswith("drop"):
+            generator = random.Random(fault.seed)
+            flip_bit(generator.choice(list_files([machine.data_directory / "node" / "objects"])), generator)
+            threading.Thread(target=self._workload.verify_objects, daemon=True).start()
         poll_until(find_trigger, FAILPOINT_TIMEOUT)
         armed_path.unlink(missing_ok=True)
         trigger = poll_until(find_trigger, 1)

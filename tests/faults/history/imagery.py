@@ -135,11 +135,11 @@ class CheckedArchive:
     def replace_fetched_granule(self):
         """Replace a granule of which the cluster has fetched a range; return whether there was one."""
         transfer = self._find_partial_transfer(0)
-        return bool(transfer) and self.change_item(transfer.item_id, transfer.band)
+        return bool(transfer) and self.change_item(transfer.item_id, transfer.band, MAX_CHANGE_COUNT + 2)
 
-    def change_item(self, item_id, band):
+    def change_item(self, item_id, band, max_change_count=MAX_CHANGE_COUNT):
         """Replace the file of `band`, or reprocess the scene if that is None."""
-        if item_id in self._changed_ids or len(self._changed_ids) >= MAX_CHANGE_COUNT:
+        if item_id in self._changed_ids or len(self._changed_ids) >= max_change_count:
             return False
         self._changed_ids.append(item_id)
         with self._history.record_operation("change", band=band, is_required=True) as event:

@@ -93,9 +93,13 @@ def record_history(options, seed, directory):
                 "port": options.archive_port,
                 "cache_directory": str(directory / "archive"),
             }
-            archive_url = stack.enter_context(start_archive(create_imagery(seed), **settings)).url
+            archive_url = stack.enter_context(
+                start_archive(create_imagery(seed, options.large_files), **settings)
+            ).url
             archive_url = archive_url.replace(bind_host, "127.0.0.1")
         archive = CheckedArchive(Archive(archive_url), directory, history)
+        if options.large_files:
+            archive.archive.set_conditions(bytes_per_second=3e6)
         log_port = stack.enter_context(serve_invocation_log(history, bind_host, options.log_port))
         requests = RequestFactory(directory, archive.dates, f"check-{uuid.uuid4().hex[:6]}", [host, log_port])
         api = Api(options.config or cluster.directory / "client.toml", history)

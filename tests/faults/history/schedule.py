@@ -80,10 +80,13 @@ def create_episodes(seed, episode_count, patterns, unsupported_names):
     return episodes
 
 
-def create_imagery(seed):
+def create_imagery(seed, has_large_files):
     generator = random.Random(f"imagery {seed}")
     checksums, etags = generator.choice([(True, "sha256"), (False, "opaque")] * 2 + [(True, "opaque")])
+    if has_large_files and checksums:
+        etags = "sha256"  # A checksum that the ETag does not prove rules ranges out.
     return Imagery(
+        tile_size=1152 if has_large_files else 384,
         seed=seed,
         end=datetime.date(2024, 5, 31),
         revisit_days=8,
