@@ -16,7 +16,7 @@ at once (a class table and a wide nodata value; an import and a swath edge), eac
 | Fault | Cause | Fix |
 |---|---|---|
 | A mosaic showed nodata as a class | `int32` was narrowed to a palette before it was compared with nodata, so -2^31 became 0 and -9999 became 241 | Compare the stored values |
-| A resampled mosaic had -10000 for -9999 | Given `dst_nodata` only, GDAL moves an equal source value by one (seen for `int32`; not for 8 and 16 bits, which the tests used) | Prefill the target, and tell GDAL of no nodata |
+| A resampled mosaic had -10000 for -9999 | Given `dst_nodata` only, GDAL moves an equal source value by one (seen for `int32`, not for 8 and 16 bits) | Prefill the target, and tell GDAL of no nodata |
 | Pixels under an internal mask or alpha band were zeros that won the mosaic | Only the nodata tag was read | Such a file is decoded to floats with NaN |
 | One fetch-plan import broke every request outside the scene's swath, and a cell's scenes depended on the region | The file spans its tile, but the archive lists its item only for areas under the swath, so the import stood alone without a mask | A second search covers the imports that the first did not list |
 | `scale: 1, offset: 0` on integer reflectance would saturate the cube | STAC generators copy GDAL's defaults, and the profiles believed them | Ignored for integers, kept for floats, refused without `data_type` |
