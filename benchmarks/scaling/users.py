@@ -113,7 +113,10 @@ def measure_load(options, cluster, traffic, checker, repeat):
     small = [sample.status for sample in samples]
     assert sum(status.cubes.built for status in small + bulk) == len(stamps)
     hot = [sample for sample in samples if sample.rank == 0]
-    for status in bulk[-1], max((item.status for item in hot), key=lambda status: status.progress.cells_moved):
+    for status in (
+        bulk[-1],
+        max((item.status for item in hot), key=lambda status: status.progress.cells_moved),
+    ):
         checker.check_job(cluster.client.get_job(status.job_id), traffic.requests[status.job_id])
     cluster.delete_results()
     measures = summarize_samples("idle", idle) | summarize_samples("loaded", samples)

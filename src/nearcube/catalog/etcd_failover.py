@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
@@ -21,6 +22,7 @@ T = TypeVar("T")
 logger = logging.getLogger(__name__)
 
 _PROBE_INTERVAL = 0.3
+_IDLE_PROBE_INTERVAL = 1.2  # Longer than the interval of heartbeats, which then replace the probes.
 _PROBE_TIMEOUT = 5.0
 _FAILOVER_DELAY = 0.9  # Other members are probed once the current one has not answered for this long.
 _RETRY_DELAY = 0.05
@@ -59,6 +61,8 @@ class EndpointSelector:
         self._cluster_id = 0
         self._highest_generation = 0
         self._errors: dict[EtcdEndpoint, str] = {}
+        self._reply_time = 0.0  # Of the latest reply in the session's term.
+        self._unanswered_since: float | None = None  # When the first call after that reply was sent.
         self._monitor = asyncio.create_task(self._monitor_quorum())
 
     async def get_session(self) -> Session:
@@ -73,9 +77,12 @@ class EndpointSelector:
             async with asyncio.timeout(timeout):
                 while True:
                     session = await self.get_session()
+                    self._unanswered_since = self._unanswered_since or time.monotonic()
                     try:
                         response = await session.wait_for(send(session.endpoint))
                         self.check_header(session, response.header)
+                        if response.header.raft_term == session.term:
+                            self._reply_time, self._unanswered_since = time.monotonic(), None
                         return response
                     except UnavailableError as error:
                         if is_write and not isinstance(error, NotSubmittedError):
@@ -100,13 +107,22 @@ class EndpointSelector:
         while True:
             self._errors.clear()
             await asyncio.sleep(_PROBE_INTERVAL)
+            if not self._is_probe_due():
+                continue
             candidate = await self._find_session(session.endpoint)
+            self._reply_time = time.monotonic()
             if (candidate.endpoint, candidate.term) != (session.endpoint, session.term):
                 logger.info("Using etcd at %s in term %d", candidate.endpoint.address, candidate.term)
                 session.ended.set_result(None)
                 session = candidate
                 self._session = asyncio.Future()
                 self._session.set_result(session)
+
+    def _is_probe_due(self) -> bool:
+        """Calls go through the Raft log, so their replies prove a quorum as well as a probe does."""
+        now = time.monotonic()
+        is_call_late = now - (self._unanswered_since or now) > _PROBE_INTERVAL / 2
+        return is_call_late or now - self._reply_time > _IDLE_PROBE_INTERVAL
 
     async def _find_session(self, preferred: EtcdEndpoint) -> Session:
         probe = asyncio.create_task(self._probe_endpoint(preferred))

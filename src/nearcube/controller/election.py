@@ -3,22 +3,31 @@
 import asyncio
 import contextlib
 import os
+from collections import deque
 from collections.abc import Mapping
+from typing import NamedTuple
 
 from nearcube.catalog import keys
 from nearcube.catalog.interface import Catalog
-from nearcube.catalog.limits import split_writes
+from nearcube.catalog.limits import check_transaction, split_writes
 from nearcube.controller.membership import CONTROLLER_HEARTBEAT_INTERVAL, Membership
 from nearcube.controller.view import CatalogView
-from nearcube.errors import UnavailableError
+from nearcube.errors import InvalidRequestError, UnavailableError
 from nearcube.spec.encoding import encode
 from nearcube.spec.records import ControllerRecord
 
 _RETRY_INTERVAL = 0.1
+_TRANSACTION_ID_BYTES = 8
 
 
 class LeadershipLostError(UnavailableError):
     """Another controller has taken over."""
+
+
+class _Transaction(NamedTuple):
+    writes: Mapping[str, bytes | None]
+    conditions: Mapping[str, int]
+    result: asyncio.Future[bool]
 
 
 async def send_heartbeats(catalog: Catalog, controller: ControllerRecord) -> None:
@@ -54,7 +63,8 @@ class Leadership:
         self._view = view
         self._revision = revision
         self._sequence_revision = revision
-        self._lock = asyncio.Lock()
+        self._queue: deque[_Transaction] = deque()
+        self._sender: asyncio.Task[None] | None = None
 
     def check_term(self) -> None:
         """Raise `LeadershipLostError` if the view shows another term."""
@@ -72,17 +82,14 @@ class Leadership:
     ) -> bool:
         """Apply one transaction, retrying through outages, and wait until the view includes it.
 
-        Return False if one of `conditions` is false.
+        Return False if one of `conditions` is false. Concurrent transactions on different keys are sent as
+        one, because the catalog accepts only one of the leader's at a time (journal/scheduling.md).
         """
-        transaction_id = os.urandom(8)
-        async with self._lock:
-            while True:
-                self.check_term()
-                with contextlib.suppress(UnavailableError):
-                    applied = await self._attempt_commit(transaction_id, writes, conditions or {})
-                    if applied is not None:
-                        break
-                await asyncio.sleep(_RETRY_INTERVAL)
+        transaction = _Transaction(writes, conditions or {}, asyncio.Future())
+        self._queue.append(transaction)
+        if self._sender is None or self._sender.done():
+            self._sender = asyncio.create_task(self._send_queue())
+        applied = await transaction.result
         await self._view.wait_for_revision(self._sequence_revision)
         self.check_term()
         return applied
@@ -96,6 +103,50 @@ class Leadership:
             if await self.commit(batch, {key: conditions[key] for key in batch} if conditions else None):
                 written_keys += batch
         return written_keys
+
+    async def _send_queue(self) -> None:
+        while self._queue:
+            await self._send_batch(self._take_batch())
+
+    def _take_batch(self) -> list[_Transaction]:
+        batch: list[_Transaction] = []
+        writes: dict[str, bytes | None] = {keys.SEQUENCE: bytes(_TRANSACTION_ID_BYTES)}
+        conditions = {keys.LEADER: 0, keys.SEQUENCE: 0}
+        while self._queue:
+            item = self._queue[0]
+            if batch and any(key in writes or key in conditions for key in (*item.writes, *item.conditions)):
+                break
+            writes |= item.writes
+            conditions |= item.conditions
+            try:
+                check_transaction(conditions, writes)
+            except InvalidRequestError:
+                return batch or [self._queue.popleft()]
+            batch.append(self._queue.popleft())
+        return batch
+
+    async def _send_batch(self, batch: list[_Transaction]) -> None:
+        """Set the result of each transaction of `batch`. Retries end once every caller is cancelled."""
+        batch = _select_awaited(batch)
+        writes = {key: value for item in batch for key, value in item.writes.items()}
+        conditions = {key: revision for item in batch for key, revision in item.conditions.items()}
+        transaction_id, applied = os.urandom(_TRANSACTION_ID_BYTES), None
+        try:
+            while _select_awaited(batch):
+                self.check_term()
+                with contextlib.suppress(UnavailableError):
+                    applied = await self._attempt_commit(transaction_id, writes, conditions)
+                    if applied is not None:
+                        break
+                await asyncio.sleep(_RETRY_INTERVAL)
+        except Exception as error:
+            for item in _select_awaited(batch):
+                item.result.set_exception(error)
+        for item in _select_awaited(batch):
+            if applied or len(batch) == 1:
+                item.result.set_result(bool(applied))
+            else:  # The catalog does not say whose condition is false.
+                await self._send_batch([item])
 
     async def _attempt_commit(
         self, transaction_id: bytes, writes: Mapping[str, bytes | None], conditions: Mapping[str, int]
@@ -115,3 +166,7 @@ class Leadership:
         if sequence and sequence.value == transaction_id:
             return True
         return False if self._sequence_revision == expected_revision else None
+
+
+def _select_awaited(batch: list[_Transaction]) -> list[_Transaction]:
+    return [item for item in batch if not item.result.done()]

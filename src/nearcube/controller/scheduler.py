@@ -75,7 +75,7 @@ class Scheduler:
 
     async def _run_pass(self) -> None:
         state = self._state
-        await self._end_units()
+        deletions = await self._end_units()
         self._follow_membership()
         for run in list(state.runs.values()):
             await state.refresh_run(run)
@@ -89,7 +89,7 @@ class Scheduler:
         for run in state.runs.values():
             with state.isolate_job(run.job_id):
                 revoked += self._move_stragglers(run)
-        await self._commit_assignments(revoked)
+        await self._commit_assignments(deletions | dict.fromkeys(unit.key for unit in revoked))
 
     def _measure_costs(self) -> None:
         state, now = self._state, time.monotonic()
@@ -113,7 +113,8 @@ class Scheduler:
             dispatcher.reassign_unit(unit, name)
         return [unit for unit, _ in moves]
 
-    async def _end_units(self) -> None:
+    async def _end_units(self) -> dict[str, bytes | None]:
+        """Release reported and stale units. Return the deletions that can wait for the new assignments."""
         state = self._state
         writes: dict[str, bytes | None] = {}
         ended: list[tuple[ActiveUnit, FailureBatch]] = []
@@ -137,12 +138,16 @@ class Scheduler:
                 continue
             writes[unit.key] = writes[keys.REPORTS + unit.id] = None
             ended.append((unit, failures))
-        await state.leadership.commit_batches(writes)
+        # A failure must be saved before it is shown, and a running unit fenced before it is released.
+        if any(failures or unit.id not in state.view.reports for unit, failures in ended):
+            await state.leadership.commit_batches(writes)
+            writes = {}
         for unit, failures in ended:
             self._release_unit(unit)
             if run := state.runs.get(unit.assignment.job_id):
                 for group_index, failure in failures:
                     run.record_failure(run.groups[group_index], failure)
+        return writes
 
     @staticmethod
     def _drop_done_cells(run: JobRun, failures: FailureBatch) -> FailureBatch:
@@ -211,9 +216,8 @@ class Scheduler:
                 assignment = Assignment(job_id, export.unit.user, nodes[name].boot_id, claims, ExportWork())
                 state.units.create_unit(name, assignment, state.membership.clock)
 
-    async def _commit_assignments(self, revoked: list[ActiveUnit]) -> None:
-        state = self._state
-        writes: dict[str, bytes | None] = dict.fromkeys(unit.key for unit in revoked)
+    async def _commit_assignments(self, deletions: dict[str, bytes | None]) -> None:
+        state, writes = self._state, dict(deletions)
         for unit in state.units.uncommitted:
             writes[unit.key] = encode(unit.assignment)
             _UNITS_ASSIGNED.labels(unit.assignment.work.__struct_config__.tag).inc()

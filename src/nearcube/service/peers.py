@@ -16,6 +16,7 @@ from nearcube.spec.settings import ServiceSettings
 T = TypeVar("T")
 
 MESSAGE_CONTENT_TYPE = "application/vnd.msgpack"
+_KEEPALIVE_TIMEOUT = 120.0  # In a large cluster, calls to one peer are rare, and each would need a handshake.
 
 
 @contextmanager
@@ -40,7 +41,9 @@ class PeerSession:
     def __init__(self, settings: ServiceSettings) -> None:
         self.session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(
-                limit=0, ssl=create_client_context(settings.tls) if settings.tls else True
+                limit=0,
+                keepalive_timeout=_KEEPALIVE_TIMEOUT,
+                ssl=create_client_context(settings.tls) if settings.tls else True,
             ),
             headers={"Authorization": f"Bearer {settings.cluster_token}"},
             timeout=aiohttp.ClientTimeout(total=None, sock_connect=5, sock_read=60),

@@ -11,6 +11,9 @@ from nearcube.spec.encoding import decode
 from nearcube.spec.records import HEARTBEAT_INTERVAL, Heartbeat, NodeRecord
 from nearcube.storage.registration import Registration
 
+_READS_PER_SECOND = 6.0  # Of all nodes together.
+_MAX_AGE = 20.0
+
 
 class Peer(NamedTuple):
     """A registered node."""
@@ -32,8 +35,13 @@ class PeerTable:
         self._read_time = -float("inf")
         self._lock = asyncio.Lock()
 
-    async def get_nodes(self, max_age: float = HEARTBEAT_INTERVAL) -> dict[str, Peer]:
-        """Return every node, this one included, as it was at most `max_age` seconds ago."""
+    async def get_nodes(self, max_age: float | None = None) -> dict[str, Peer]:
+        """Return every node, this one included, as it was at most `max_age` seconds ago.
+
+        The default age grows with the cluster, because every node reads every node's records.
+        """
+        if max_age is None:
+            max_age = min(max(len(self._nodes) / _READS_PER_SECOND, HEARTBEAT_INTERVAL), _MAX_AGE)
         oldest_time = time.monotonic() - max_age
         async with self._lock:
             if self._read_time <= oldest_time:

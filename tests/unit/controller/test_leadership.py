@@ -78,3 +78,19 @@ async def test_a_commit_whose_reply_is_lost_is_applied_once(start_controller, mo
     assert await leadership.commit({key: b""}, {key: 0})
     assert revisions == [view.drains.revisions["a"], None]
     assert not await leadership.commit({key: b""}, {key: 0})
+
+
+async def test_concurrent_commits_share_a_transaction_and_keep_their_own_conditions(start_controller):
+    view, election = await start_controller("first", has_heartbeats=False)
+    leadership = await election
+
+    def create_key(name):
+        return asyncio.create_task(leadership.commit({keys.DRAINS + name: b""}, {keys.DRAINS + name: 0}))
+
+    assert all(await asyncio.gather(*(create_key(str(index)) for index in range(200))))
+    assert len(set(view.drains.revisions.values())) == 2
+    cancelled, *commits = map(create_key, ("cancelled", "a", "0", "b", "b"))
+    await asyncio.sleep(0)
+    cancelled.cancel()
+    assert await asyncio.gather(*commits) == [True, False, True, False]
+    assert len(view.drains) == 202
