@@ -62,7 +62,8 @@ def download_job(
     if names := [cell.cell_directory.name for cell in cells if cell.pending_ids]:
         raise UnavailableError(
             f"{len(names)} of {len(done_cells)} cells, such as {names[0]}, could not be downloaded: "
-            f"{transfer.failure}. The other cells are saved; download again to resume."
+            f"{transfer.failure}. The other cells are saved; download again to resume, or retry "
+            "the job to rebuild artifacts that have no intact copy."
         )
     present_count, not_done_count = len(done_cells) - len(cells), len(manifest.cells) - len(done_cells)
     return DownloadSummary(
