@@ -22,6 +22,7 @@ from nearcube.spec.results import JobStatus
 
 class Sample(NamedTuple):
     rank: int  # Of the region; 0 is the hottest.
+    acknowledged_seconds: float
     seconds: float
     status: JobStatus
 
@@ -70,7 +71,9 @@ class Traffic:
     def run_bulk_builds(self, name, deadline):
         statuses = []
         while time.monotonic() < deadline:
-            statuses.append(self._run_job("bulk", shuffle_bands(self._request, f"{name} {len(statuses)}"))[1])
+            statuses.append(
+                self._run_job("bulk", shuffle_bands(self._request, f"{name} {len(statuses)}"))[-1]
+            )
         return statuses
 
     def _create_client(self, user):
@@ -79,11 +82,13 @@ class Traffic:
 
     def _run_job(self, user, request):
         client, start_time = self.get_client(user), time.perf_counter()
-        status = client.submit(request).wait(progress=False)
+        job = client.submit(request)
+        acknowledged_seconds = time.perf_counter() - start_time
+        status = job.wait(progress=False)
         assert status.state == "done", status
         self._cluster.job_ids.append(status.job_id)
         self.requests[status.job_id] = request
-        return time.perf_counter() - start_time, status
+        return acknowledged_seconds, time.perf_counter() - start_time, status
 
 
 def summarize_samples(name, samples):
@@ -126,6 +131,7 @@ def measure_load(options, cluster, traffic, checker, repeat):
         | summarize_samples("hottest_region", hot)
         | {
             "p99_ratio": measures["loaded_p99"] / measures["idle_p99"],
+            "acknowledged_p50": float(np.median([sample.acknowledged_seconds for sample in samples])),
             "stamps": len(stamps),
             "shared_cells": sum(status.cubes.reused for status in small),
             "repeated_tasks": metrics["nearcube_node_task_seconds_count"] - 2 * len(stamps),
@@ -155,6 +161,7 @@ def main():
     with harness.create_scratch_directory(options) as directory:
         request = common.create_request(options, directory, options.cells)
         harness.log_progress(harness.format_json(cluster.fill_tiles(request)))
+        cluster.measure_build(request, checker)  # Starts every worker, so that the idle phase is warm.
         traffic = Traffic(options, cluster, request)
         try:
             for repeat in range(options.repeats):

@@ -34,6 +34,7 @@ from nearcube.spec.units import UnitReport
 
 SOURCE = Source("s2", "http://127.0.0.1:1/", "sentinel-2-l2a", "sentinel-2-l2a")
 GROUP_CELL_COUNT = 25
+COPY_BYTES_PER_SECOND = 400e6
 
 
 @cache
@@ -92,6 +93,7 @@ class SimulatedCluster:
         )
         view.objects.create_indexes()
         self.state = LeaderState(view, Membership(view, settings), None, None, self, 1)
+        self.state.copy_bytes_per_second = COPY_BYTES_PER_SECOND
         for name, node in nodes.items():
             self.write_keys(
                 {
@@ -180,6 +182,9 @@ class SimulatedCluster:
             job_id, tile_node = unit.assignment.job_id, unit.assignment.work.tile_node
             seconds = self._cell_seconds[job_id] * node.slowdown
             if tile_node != name:
-                seconds += self.state.runs[job_id].costs.copy_seconds * self.nodes[tile_node].slowdown
+                seconds += (
+                    self.state.runs[job_id].costs.estimate_copy_seconds(COPY_BYTES_PER_SECOND)
+                    * self.nodes[tile_node].slowdown
+                )
             node.finish_times[unit, object_id] = self.time + seconds
             self.start_counts[object_id] += 1

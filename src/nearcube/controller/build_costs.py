@@ -8,8 +8,8 @@ from nearcube.controller.plan import Plan, PlanGroup
 _HALF_LIFE_ROUNDS = 8  # A measurement loses half of its weight after this many cells for each worker.
 _PRIOR_CELLS = 0.5  # Weight of the job's mean in the estimate for one node.
 _TILE_BYTES_PER_VALUE = 0.5  # For each cell pixel, scene and band, over resolutions and cloud cover.
-_COPY_BYTES_PER_SECOND = 400e6  # Of one node daemon that sends blocks over TLS.
-_COPY_SECONDS_PER_SCENE = 1e-4
+_BUILD_BYTES_PER_SECOND = 300e6  # Of tiles, for one worker, until the job has measurements.
+_SECONDS_PER_SCENE = 1e-4  # To build or to copy a cell, whatever its size.
 
 
 @dataclass
@@ -26,8 +26,15 @@ class BuildCosts:
         self._samples: defaultdict[str, _Sample] = defaultdict(_Sample)
         self._busy_counts: dict[str, float] = {}
         self.finished_counts: defaultdict[str, int] = defaultdict(int)  # By node.
-        self.copy_seconds = _estimate_copy_seconds(plan)  # To send the tiles of one cell to another node.
-        self.mean_seconds = self.copy_seconds
+        cell_count = max(sum(len(group.cells) for group in plan.groups), 1)
+        self._cell_bytes = sum(estimate_tile_bytes(plan, group) for group in plan.groups) / cell_count
+        self._fixed_seconds = _SECONDS_PER_SCENE * (1 + sum(map(_count_inputs, plan.groups)) / cell_count)
+        self._prior_seconds = self._fixed_seconds + self._cell_bytes / _BUILD_BYTES_PER_SECOND
+        self.mean_seconds = self._prior_seconds
+
+    def estimate_copy_seconds(self, bytes_per_second: float) -> float:
+        """Return the time in which a node sends the tiles of one cell."""
+        return self._fixed_seconds + self._cell_bytes / bytes_per_second
 
     def record_time(self, seconds: float, busy_counts: dict[str, float]) -> None:
         """Record that each node of `busy_counts` gave the job that many workers for `seconds`."""
@@ -36,9 +43,9 @@ class BuildCosts:
             self._samples[name].worker_seconds += seconds * busy_count
         if busy_count := sum(busy_counts.values()):
             self._total.worker_seconds += seconds * busy_count
-            self.mean_seconds = _estimate_seconds(self._total, busy_count, self.copy_seconds)
+            self.mean_seconds = _estimate_seconds(self._total, busy_count, self._prior_seconds)
             if not self._total.cell_count:
-                self.mean_seconds = max(self.mean_seconds, self.copy_seconds)
+                self.mean_seconds = max(self.mean_seconds, self._prior_seconds)
 
     def record_cell(self, name: str, worker_count: int) -> None:
         """Record that node `name` finished a cell."""
@@ -68,12 +75,3 @@ def estimate_tile_bytes(plan: Plan, group: PlanGroup) -> int:
 
 def _count_inputs(group: PlanGroup) -> int:
     return int.from_bytes(group.cell_masks).bit_count()
-
-
-def _estimate_copy_seconds(plan: Plan) -> float:
-    seconds = sum(
-        estimate_tile_bytes(plan, group) / _COPY_BYTES_PER_SECOND
-        + _count_inputs(group) * _COPY_SECONDS_PER_SCENE
-        for group in plan.groups
-    )
-    return _COPY_SECONDS_PER_SCENE + seconds / max(sum(len(group.cells) for group in plan.groups), 1)

@@ -22,8 +22,8 @@ _MAX_QUEUE_DEPTH = 64
 _MIN_UNIT_CELLS = 8
 _REPLICA_MARGIN = 1.1  # A replica takes cells if their home would finish this many times later.
 _REORDERED_GROUPS = 4  # A node builds its last groups in the order that leaves its replicas most to take.
-# Sending a cell's tiles costs its home about as much as building its cube, so cells are copied only if a
-# model or other users make them this many times as expensive.
+# Sending a cell's tiles costs its home more than building its cube, so a cell is copied only if a model or
+# other users make it take this many times as long as the copy.
 _COPY_MARGIN = 3.0
 _COPY_LATENCY = 0.3
 _CONTENTION_MARGIN = 2.0  # A busy node copies cells only from one with this many more competing users.
@@ -37,6 +37,7 @@ class BuildDispatcher:
         self._state = state
         self._run = run
         self._loads = NodeLoads(state, run)
+        self._copy_seconds = run.costs.estimate_copy_seconds(state.copy_bytes_per_second)
 
     def dispatch_cells(self) -> None:
         """Top up the queues of the nodes that hold inputs, and then of those that should copy them."""
@@ -160,7 +161,7 @@ class BuildDispatcher:
                 home = homes[0][1]
                 spare_count = loads.get_worker_count(name) + 1 - loads.count_assigned(name)
                 count = min(spare_count, math.ceil(run.queued_counts[home] / 2))
-                copy_seconds = _COPY_LATENCY + (copy_counts[home] / 2 + count) * run.costs.copy_seconds
+                copy_seconds = _COPY_LATENCY + (copy_counts[home] / 2 + count) * self._copy_seconds
                 if copy_seconds + loads.estimate_completion(name, count) < loads.estimate_finish(home):
                     break
                 heapq.heappop(homes)
@@ -175,9 +176,8 @@ class BuildDispatcher:
                     heapq.heappush(homes, (-loads.estimate_finish(home), home))
 
     def _is_copy_cheap(self, home: str) -> bool:
-        costs = self._run.costs
-        cell_seconds = costs.mean_seconds * (1 + self._loads.measure_contention(home))
-        return home not in self._loads.nodes or cell_seconds >= _COPY_MARGIN * costs.copy_seconds
+        cell_seconds = self._run.costs.mean_seconds * (1 + self._loads.measure_contention(home))
+        return home not in self._loads.nodes or cell_seconds >= _COPY_MARGIN * self._copy_seconds
 
     def _is_less_contended(self, name: str, home: str) -> bool:
         contention = self._loads.measure_contention(name)

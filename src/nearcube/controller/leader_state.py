@@ -83,6 +83,7 @@ class LeaderState:
     held_scenes: defaultdict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
     # By the key of each group that this leader has looked for: the nodes that may hold tiles of it.
     group_holders: defaultdict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
+    copy_bytes_per_second: float = 50e6  # Of tiles from one node. Pessimistic until it is measured.
     # Placed groups whose tiles have no second copy, with their job's id.
     uncopied_groups: dict[GroupRun, str] = field(default_factory=dict)
     paused_sources: set[str] = field(default_factory=set)  # These get no new fetch units.

@@ -6,19 +6,21 @@ The queue lives in the leader's memory. After a failover, the next job over a gr
 import asyncio
 import logging
 import random
+import time
 from collections import Counter
 from dataclasses import dataclass
 
 from nearcube.controller.job_run import GroupRun
 from nearcube.controller.leader_state import LeaderState
 from nearcube.errors import NearcubeError
-from nearcube.spec.node_calls import TileCopy
+from nearcube.spec.node_calls import TILE_COPY_BYTES, TileCopy
 
 logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL = 0.5
 _MAX_DELAY = 600.0  # Then a copy proceeds between busy nodes too.
 _CALL_TIMEOUT = 300.0
+_SPEED_WEIGHT = 0.2  # Of one call in the moving average.
 _MIN_FREE_FRACTION = 0.15  # Of the target's disk. A copy never causes an eviction.
 
 
@@ -109,5 +111,8 @@ class TileReplication:
                 await asyncio.sleep(_POLL_INTERVAL)
                 continue
             body = TileCopy(copy.group_key, copy.target, self._get_spare_bytes(copy.target))
+            start_time = time.monotonic()
             if not await state.nodes.call_node(source, "/internal/tiles/copy", body, bool, _CALL_TIMEOUT):
                 return
+            speed = TILE_COPY_BYTES / (time.monotonic() - start_time)
+            state.copy_bytes_per_second += _SPEED_WEIGHT * (speed - state.copy_bytes_per_second)

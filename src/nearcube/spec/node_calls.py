@@ -5,6 +5,8 @@ from nearcube.spec.recipe import ReadRule
 from nearcube.spec.results import ObjectLocation
 from nearcube.spec.stamps import ModelSpec
 
+TILE_COPY_BYTES = 128 << 20  # Sent by one `TileCopy` call, unless it is the last.
+
 
 class Holdings(Record, frozen=True):
     """`/internal/tiles/holdings`. The reply is the subset of which the node has at least one pack."""

@@ -1,10 +1,12 @@
 """The commit protocol from the local copy on: second copy, then the fenced catalog transaction."""
 
 import asyncio
+import itertools
 import time
 from collections import deque
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from functools import lru_cache
 
 from nearcube.catalog import keys
 from nearcube.catalog.interface import Entry
@@ -22,6 +24,8 @@ from nearcube.storage.store import Copy
 _MAX_BATCH_BYTES = 32 << 20
 _MIN_CONCURRENT_BATCHES = 2
 _RETRY_DELAY = 0.2
+_URGENT_COMMITS = 8  # A job's first commits on a node do not queue behind those of other jobs.
+_COUNTED_JOBS = 1000
 # A node that reaches none of the live peers for this long reports it, so that the leader moves the work.
 ISOLATION_TIMEOUT = 5.0
 _BATCH_INTERVAL = 0.05  # After a batch that emptied the queue. An idle node commits at once.
@@ -77,6 +81,8 @@ class Committer:
         self._second_copies = SecondCopies(context)
         self._queue: deque[_Commit] = deque()
         self._has_queued = asyncio.Event()
+        self._batched_job_id: str | None = None  # Of the latest queued commit.
+        self._get_commit_counter = lru_cache(_COUNTED_JOBS)(lambda _job_id: itertools.count())
 
     async def run(self) -> None:
         """Commit queued objects until cancelled."""
@@ -108,9 +114,11 @@ class Committer:
         start_time = time.monotonic()
         copy = Copy(object_id, record.attempt)
         commit = _Commit(copy, record, fence, replaceable_revision, holders, replaceable_revision)
-        if record.kind == "metadata":  # A submission waits for it, so it does not queue behind cubes.
+        is_urgent = next(self._get_commit_counter(record.job_id)) < _URGENT_COMMITS
+        if record.kind == "metadata" or (is_urgent and self._batched_job_id not in (None, record.job_id)):
             await self._commit_batch([commit])
         else:
+            self._batched_job_id = record.job_id
             self._queue.append(commit)
             self._has_queued.set()
         saved_record = await commit.result

@@ -7,7 +7,7 @@ from aiohttp import web
 from nearcube.catalog.interface import Catalog
 from nearcube.service.peers import PeerSession
 from nearcube.service.server import create_message_response, read_message
-from nearcube.spec.node_calls import TileCopy
+from nearcube.spec.node_calls import TILE_COPY_BYTES, TileCopy
 from nearcube.spec.settings import NodeSettings
 from nearcube.tiles.batching import gather_results
 from nearcube.tiles.index import Entry, EntryKey
@@ -16,7 +16,6 @@ from nearcube.tiles.peers import TilePeers
 from nearcube.tiles.store import TileStore
 
 _GROUP_PATH = "/internal/tiles/group"  # A group key -> dict[str, Entry] by scene key.
-_CALL_BYTES = 128 << 20  # The leader can pause a copy only between calls.
 
 
 class TileReplicator:
@@ -49,7 +48,7 @@ class TileReplicator:
         ]
         batch, byte_count = [], 0
         for delivery in deliveries:
-            if byte_count < _CALL_BYTES:
+            if byte_count < TILE_COPY_BYTES:
                 batch.append(delivery)
             byte_count += sum(delivery.packs.values())
         if byte_count > copy.max_bytes:
