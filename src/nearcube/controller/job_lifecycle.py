@@ -146,7 +146,7 @@ class JobLifecycle:
                 state.scheduler_wakeup.set()
             else:
                 await state.scheduler_pass.wait()
-        await self._finish_job(job_id, collect_results(run), abort)
+        await self._finish_job(job_id, await collect_results(run), abort)
 
     async def _plan_job(self, job: JobRecord) -> Plan | _Abort:
         job_id = job.status.job_id
@@ -189,6 +189,7 @@ class JobLifecycle:
         for entry in await self._store.read_failure_entries(run.job_id):
             for group_index, failure in decode_failures(entry.value):
                 run.record_failure(run.groups[group_index], failure)
+            await asyncio.sleep(0)
         state.runs[run.job_id] = run
         await state.refresh_run(run)
         run.is_loaded = True

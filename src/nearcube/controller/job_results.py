@@ -1,5 +1,6 @@
 """Status, cell results and fetch plans of jobs."""
 
+import asyncio
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -10,7 +11,7 @@ import shapely
 
 from nearcube.controller.job_run import GroupRun, JobRun
 from nearcube.controller.leader_state import LeaderState
-from nearcube.controller.plan import PlanCell, VersionedRecord
+from nearcube.controller.plan import Plan, PlanCell, VersionedRecord
 from nearcube.spec.grid import compute_footprints
 from nearcube.spec.records import JobRecord
 from nearcube.spec.results import (
@@ -83,25 +84,36 @@ def iterate_cell_states(run: JobRun) -> Iterator[tuple[GroupRun, PlanCell, CellS
                 yield group, planned, "waiting" if group.waiting_mask >> index & 1 else "queued"
 
 
-def collect_results(run: JobRun) -> JobResults:
-    """Return the current results of `run`."""
-    cells = []
-    cell_ids_by_granule: defaultdict[str, list[str]] = defaultdict(list)
-    granule_failures: dict[str, GranuleFailure] = {}
+async def collect_results(run: JobRun) -> JobResults:
+    """Return the results of `run` as they are at the start of the call."""
+    cells, granules_by_cell = [], {}
     for group, planned, state in iterate_cell_states(run):
         cell, failure = planned.cell, group.failures.get(planned.cell.index)
         reason, message = (failure.reason, failure.message) if failure else (None, None)
         has_stamps = not run.is_prefetch and reason != "no_imagery"
         cube_id, prediction_id = (planned.cube_id, planned.prediction_id) if has_stamps else (None, None)
         cells.append(CellResult(cell.id, state, reason, message, cube_id, prediction_id, cell.geobox))
-        for granule_id, granule in (
-            {item.granule_id: item for item in failure.granules}.items() if failure else ()
-        ):
+        if failure and failure.granules:
+            granules_by_cell[cell.id] = failure.granules
+    searches = list(_list_searches(run))
+    # Millions of (cell, granule) pairs would stall the event loop for longer than the leader timeout.
+    granules, next_generations = await asyncio.to_thread(_list_missing_granules, run.plan, granules_by_cell)
+    return JobResults(cells, FetchPlan(granules, searches), next_generations)
+
+
+def _list_missing_granules(
+    plan: Plan, granules_by_cell: dict[str, tuple[GranuleFailure, ...]]
+) -> tuple[list[MissingGranule], dict[str, int]]:
+    """Return the fetch plan's granules, and `JobResults.next_generations`."""
+    cell_ids_by_granule: defaultdict[str, list[str]] = defaultdict(list)
+    granule_failures: dict[str, GranuleFailure] = {}
+    for cell_id, granules in granules_by_cell.items():
+        for granule_id, granule in {item.granule_id: item for item in granules}.items():
             granule_failures[granule_id] = granule
-            cell_ids_by_granule[granule_id].append(cell.id)
+            cell_ids_by_granule[granule_id].append(cell_id)
     missing_granules, next_generations = [], {}
     scene_keys = {failure.scene_key for failure in granule_failures.values()}
-    for scene in (unpack_scene(item.packed) for item in run.plan.scenes if item.key in scene_keys):
+    for scene in (unpack_scene(item.packed) for item in plan.scenes if item.key in scene_keys):
         for item in scene.granules:
             if cause := granule_failures.pop(item.id, None):
                 cell_ids = cell_ids_by_granule[item.id]
@@ -112,8 +124,8 @@ def collect_results(run: JobRun) -> JobResults:
                 )
                 if cause.reason == "source_changed":
                     name = f"{scene.key}/{item.asset}"
-                    next_generations[f"{run.plan.source}/{name}"] = run.plan.generations.get(name, 0) + 1
-    return JobResults(cells, FetchPlan(missing_granules, list(_list_searches(run))), next_generations)
+                    next_generations[f"{plan.source}/{name}"] = plan.generations.get(name, 0) + 1
+    return missing_granules, next_generations
 
 
 def count_failures(cells: list[CellResult]) -> dict[str, int]:

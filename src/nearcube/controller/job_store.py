@@ -127,7 +127,7 @@ class JobStore:
         job = await self.wait_until_settled(job_id)
         if job.results is None:
             run = self._state.runs.get(job_id)
-            return collect_results(run) if run else JobResults([])
+            return await collect_results(run) if run else JobResults([])
         results = self._results.pop(job.results, None) or await self._state.nodes.read_record(
             job.results, JobResults
         )

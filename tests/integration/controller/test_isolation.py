@@ -154,12 +154,9 @@ def test_deleting_a_job_deletes_the_failures_that_a_failover_left(cluster, clien
     assert read_values(cluster, keys.FAILURES, list) == []
 
 
-def test_verify_reports_a_lost_import(cluster, client, archive, tmp_path):
-    archive.download_items(tmp_path)
-    cluster.run_cli("source", "add", "local", "--profile", archive.profile)
-    cluster.run_cli("store", "import", "--source", "local", tmp_path)
-    object_id = read_values(cluster, keys.IMPORTS, ImportRecord)[0].object_ids[0]
-    delete_copy(cluster, object_id)
+def test_verify_reports_a_lost_import(cluster, client):
+    object_id = "f" * 64
+    write_values(cluster, {f"{keys.IMPORTS}local/a": ImportRecord("a", "2024-04-05", b"", (object_id,))})
     assert client.verify_objects()["lost"] == [object_id]
 
 
