@@ -88,7 +88,7 @@ and leaving 125,000 records takes 23 s. Not measured: etcd, and the `stat` of ea
 
 Every starting node scans all records, so a restart of the whole cluster costs nodes x records. A checkpoint revision on
 the disk would avoid that only until the next compaction, and would miss a file that was removed while the node was down.
-If this becomes the limit, the leader's view can answer "records that name me", with the scan as the fallback.
+The leader's view has since replaced the scan for large catalogs: see `review-core.md`.
 
 ## Failpoints
 

@@ -14,6 +14,7 @@ finding. Nearly every fault had one shape instead: **one job's bad data reached 
 | An exception in one job's dispatch or report ended the controller, and then each standby | The same block in the scheduler | `test_an_unreadable_report_aborts_only_its_job` |
 | A report over 1.4 MB ended the node daemon, and then the next one | `catalog/reports.py`; see below | `tests/unit/catalog/test_reports.py` |
 | The leader kept a separate record for each (cell, missing granule) pair | Equal records are shared when decoded | The same |
+| Seen: the fetch plan of 12 million (cell, granule) pairs stalled the event loop for 7.0-8.3 s; the leader timeout is 3 s | Assembled in a thread: the longest stall is 0.04-0.06 s | None (timing) |
 | One killed planner process failed its job. A SIGTERM to the process group can do that during a restart | Three attempts | `test_a_killed_planner_does_not_fail_its_job` |
 | A job whose plan had lost all holders could not be cancelled or deleted, and blocked `jobs`, `gc` and `verify` | It can be cancelled, and `verify` reports the plan. It is not failed automatically: after a power cut the holders may be late | `test_a_job_whose_plan_is_lost_can_be_cancelled` |
 | `verify` neither reported nor adopted lost imports | They are expected objects | `test_verify_reports_a_lost_import` |
@@ -69,12 +70,12 @@ power cut, when all nodes start before the view is loaded; the node waits instea
 ## Simplified
 
 Three retry loops became `catalog/retry.py`, four page-flattening expressions `Catalog.read_prefix`, and the handlers
-that nodes call moved to `api/internal.py`. Repair filters the replica sets before it shuffles them.
+that nodes call moved to `api/internal.py`. The fill's and the worker's fair semaphores became `service/admission.py`.
+Repair filters the replica sets before it shuffles them.
 
 ## Left
 
-- `collect_results` takes time in proportion to (cell, missing granule) pairs on the event loop. Tens of millions would
-  outlast the leader timeout.
+- A job's results and fetch plan still grow with its (cell, missing granule) pairs.
 - After a failover a prefetch derives its done cells from the tiles again, so evicted ones are filled again.
 - `GET /v1/jobs` answers 503 while any running job's plan is unreadable. The message names the job to cancel.
 - One flipped bit deletes a whole copy, even the last one. Its intact extents are not salvaged.

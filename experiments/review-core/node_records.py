@@ -12,7 +12,7 @@ from nearcube.controller.object_index import ObjectIndex
 from nearcube.spec.encoding import encode
 from nearcube.spec.records import ObjectRecord
 
-names = [f"node{number}" for number in range(int(sys.argv[1]))]
+names = [f"host{number}" for number in range(int(sys.argv[1]))]
 index, expected_counts = ObjectIndex(sqlite3.connect(":memory:")), Counter()
 for _ in range(int(sys.argv[2])):
     record = ObjectRecord("cube", "a" * 12, "0" * 64, 1, tuple(random.sample(names, 2)), "0" * 16, "0" * 64)

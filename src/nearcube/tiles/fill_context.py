@@ -1,17 +1,17 @@
 """What the fills of one fetcher process share."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import TypeVar, TypeVarTuple
 from weakref import WeakValueDictionary
 
 from nearcube.catalog.interface import Catalog
+from nearcube.service.admission import FairSemaphore
 from nearcube.service.peers import PeerSession
 from nearcube.service.process_pool import ProcessPool
 from nearcube.sources.transfer import ArchiveClient
-from nearcube.sources.transfer_queue import FairQueue, Ticket
+from nearcube.sources.transfer_queue import Ticket
 from nearcube.spec.settings import NodeSettings
 from nearcube.tiles.granule_fetch import AssetHint
 from nearcube.tiles.peers import TilePeers
@@ -22,38 +22,6 @@ T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
 
 _INGEST_PROCESS_BYTES = 512 << 20  # Peak memory for a whole Sentinel-2 tile.
-
-
-class FairSemaphore:
-    """A semaphore whose waiters are served in the order of a `FairQueue`."""
-
-    def __init__(self, slot_count: int) -> None:
-        self._free_count = slot_count
-        self._queue: FairQueue[tuple[Ticket, asyncio.Future[None]]] = FairQueue()
-
-    @asynccontextmanager
-    async def hold_slot(self, ticket: Ticket, rank: int = 0) -> AsyncIterator[None]:
-        """Hold one slot inside the context."""
-        grant = asyncio.Future[None]()
-        self._queue.push(ticket, (ticket, grant), rank)
-        self._grant_slots()
-        try:
-            await grant
-            yield
-        finally:
-            if not grant.cancelled():
-                self._queue.release(ticket)
-                self._free_count += 1
-                self._grant_slots()
-
-    def _grant_slots(self) -> None:
-        while self._free_count and self._queue:
-            ticket, grant = self._queue.pop()
-            if grant.cancelled():
-                self._queue.release(ticket)
-            else:
-                self._free_count -= 1
-                grant.set_result(None)
 
 
 @dataclass
@@ -85,5 +53,5 @@ class FillContext:
         self, ticket: Ticket, rank: int, task: Callable[[*Arguments], T], *arguments: *Arguments
     ) -> T:
         """Run a function of `ingest_tasks` in an ingest process. Within a job, a lower `rank` goes first."""
-        async with self._process_slots.hold_slot(ticket, rank):
+        async with self._process_slots.acquire(ticket.user, ticket.job_id, rank=(rank, ticket.sequence)):
             return await self._processes.run(task, *arguments)

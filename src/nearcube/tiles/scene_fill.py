@@ -108,7 +108,9 @@ class _Attempt:
 
     async def run(self) -> None:
         async with self._admission:
-            await self._admission.enter_async_context(self._context.local_scenes.hold_slot(self._ticket))
+            ticket = self._ticket
+            slot = self._context.local_scenes.acquire(ticket.user, ticket.job_id, rank=(ticket.sequence,))
+            await self._admission.enter_async_context(slot)
             try:
                 await self._take_inventory()
                 if self._targets:

@@ -7,6 +7,7 @@ from contextlib import AbstractAsyncContextManager, AsyncExitStack, asynccontext
 from dataclasses import dataclass
 
 from nearcube.errors import ConflictError, UnavailableError
+from nearcube.service.admission import FairSemaphore
 from nearcube.service.failpoints import check_failpoint
 from nearcube.spec.records import ObjectRecord
 from nearcube.spec.units import BuildUnit, CellFailure, ExportUnit, UnitReport
@@ -16,7 +17,6 @@ from nearcube.storage.service import ObjectService
 from nearcube.storage.store import MAX_CACHED_BYTES, Copy
 from nearcube.storage.threads import DISK_THREADS
 from nearcube.worker import metrics
-from nearcube.worker.admission import FairSemaphore
 from nearcube.worker.pool import WorkerPool
 from nearcube.worker.tasks import Task, TaskFailedError, TilesRequiredError
 

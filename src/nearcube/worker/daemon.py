@@ -8,6 +8,7 @@ from contextlib import AsyncExitStack
 
 from nearcube.catalog.connect import open_catalog
 from nearcube.catalog.tokens import TokenTable
+from nearcube.service.admission import FairSemaphore
 from nearcube.service.peers import PeerSession
 from nearcube.service.server import create_application, start_server
 from nearcube.spec.settings import NodeSettings
@@ -17,7 +18,6 @@ from nearcube.storage.disk import DiskBudget
 from nearcube.storage.service import ObjectService
 from nearcube.tiles.service import TileService
 from nearcube.worker import metrics
-from nearcube.worker.admission import FairSemaphore
 from nearcube.worker.artifacts import Production, report_outcome
 from nearcube.worker.assignments import AssignmentFollower
 from nearcube.worker.builds import BuildRun

@@ -14,13 +14,13 @@ from nearcube.errors import InvalidRequestError, UnavailableError
 from nearcube.models.bundle import ExtractedBundle, extract_bundle
 from nearcube.models.fork_server import ForkServer
 from nearcube.models.runner import ModelFailure, ModelRunner
+from nearcube.service.admission import FairSemaphore
 from nearcube.service.server import create_message_response, read_message
 from nearcube.spec.node_calls import ModelCheck
 from nearcube.spec.results import ObjectLocation
 from nearcube.storage.context import StorageContext
 from nearcube.storage.marker import BLOB_FILE
 from nearcube.storage.threads import DOWNLOAD_THREADS, ThreadPool
-from nearcube.worker.admission import FairSemaphore
 
 _WORKER_MEMORY_BYTES = 256 << 20  # Taken from the node's budget for each worker, up to half of it.
 _IDLE_BUNDLE_COUNT = 8

@@ -14,11 +14,11 @@ def test_listing_by_node_skips_no_record_that_changes_between_pages():
     def write_record(object_id, *nodes):
         index.apply_entry(Entry(keys.OBJECTS + object_id, encode(ObjectRecord("cube", "", "", 0, nodes)), 1))
 
-    write_record("first", "node1", "node2")
-    write_record("unrelated", "node10", "node2")
-    write_record("changed", "node1", "node3")
-    first_page, cursor = index.find_by_node("node1", 0, limit=1)
-    write_record("changed", "node0", "node1")
-    second_page, cursor = index.find_by_node("node1", cursor)
+    write_record("first", "host1", "host2")
+    write_record("unrelated", "host10", "host2")
+    write_record("changed", "host1", "host3")
+    first_page, cursor = index.find_by_node("host1", 0, limit=1)
+    write_record("changed", "host0", "host1")
+    second_page, cursor = index.find_by_node("host1", cursor)
     assert [*first_page, *second_page] == ["first", "changed"]
-    assert index.find_by_node("node1", cursor) == ({}, cursor)
+    assert index.find_by_node("host1", cursor) == ({}, cursor)

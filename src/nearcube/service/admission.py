@@ -1,6 +1,7 @@
-"""Fair sharing of a node's worker slots and model memory."""
+"""Fair sharing of a node's processes and memory between users and jobs."""
 
 import asyncio
+import bisect
 import itertools
 from collections import deque
 from collections.abc import AsyncIterator
@@ -11,6 +12,7 @@ from dataclasses import dataclass, field
 @dataclass(eq=False)
 class _Request:
     amount: int
+    rank: tuple[int, ...]
     is_granted: asyncio.Event = field(default_factory=asyncio.Event)
 
 
@@ -48,12 +50,14 @@ class FairSemaphore:
         return sum(share.waiting_count for share in self._users.values())
 
     @asynccontextmanager
-    async def acquire(self, user: str, job_id: str, amount: int = 1) -> AsyncIterator[None]:
-        """Hold `amount`. A request for more than the capacity runs alone."""
-        request = _Request(min(amount, self.capacity))
+    async def acquire(
+        self, user: str, job_id: str, amount: int = 1, rank: tuple[int, ...] = ()
+    ) -> AsyncIterator[None]:
+        """Hold `amount`, or the whole capacity if that is less. Within a job, a lower `rank` goes first."""
+        request = _Request(min(amount, self.capacity), rank)
         user_share = self._users.setdefault(user, _Share())
         job_share = user_share.jobs.setdefault(job_id, _Share())
-        job_share.requests.append(request)
+        bisect.insort(job_share.requests, request, key=lambda queued: queued.rank)
         for share in user_share, job_share:
             share.waiting_count += 1
         try:

@@ -1,6 +1,6 @@
 import asyncio
 
-from nearcube.worker.admission import FairSemaphore
+from nearcube.service.admission import FairSemaphore
 
 
 async def record_grants(semaphore, requests, cancelled_index=None):
