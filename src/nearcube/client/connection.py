@@ -106,6 +106,7 @@ class Connection:
         start_time = time.monotonic()
         retry_timeout = timeout if stream else RETRY_TIMEOUT
         failure_count = 0
+        reply_error = None  # A controller's own explanation, which says more than another's silence.
         while True:
             url = self.url
             try:
@@ -122,11 +123,12 @@ class Connection:
                         f"{error}. Set ca_file to the cluster's certificate authority."
                     ) from error
                 self._has_connected |= not isinstance(error.__cause__, _CONNECT_ERRORS)
+                reply_error = reply_error if error.__cause__ else error
                 urls = self._urls
                 self.url = urls[(urls.index(url) + 1) % len(urls) if url in urls else 0]
                 failure_count += 1
                 if failure_count % len(urls) == 0:
-                    self._wait_for_retry(error, time.monotonic() - start_time, retry_timeout)
+                    self._wait_for_retry(reply_error or error, time.monotonic() - start_time, retry_timeout)
             else:
                 self._has_connected = True
                 self._controllers.update_urls(response.headers.get(CONTROLLERS_HEADER, "").split())

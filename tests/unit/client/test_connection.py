@@ -64,6 +64,15 @@ def test_call_fails_over_and_keeps_its_idempotency_key(server, refusing_url, tmp
     assert server.keys[0] == server.keys[1] == server.keys[2] != server.keys[3]
 
 
+def test_timeout_reports_the_reply_of_the_live_controller(server, refusing_url, tmp_path, monkeypatch):
+    monkeypatch.setattr(connection, "RETRY_TIMEOUT", 0)
+    path = tmp_path / "client.toml"
+    path.write_text(f'url = "{server.url}"\nurls = ["{refusing_url}"]\ntoken = "t"')
+    server.replies = [(503, b'{"error": "no second node"}')]
+    with pytest.raises(nearcube.NearcubeError, match="no second node"):
+        nearcube.Client(config=path).list_jobs()
+
+
 def test_invalid_request_is_not_retried(server):
     server.replies = [(400, b'{"error": "bad band"}')]
     with pytest.raises(InvalidRequestError, match="bad band"):
