@@ -69,6 +69,8 @@ class ItemFinder:
                 raise InvalidRequestError(f"two items have the id {item_id!r} but different files")
             if self._source.profile != "generic":
                 self._check_reflectance(item)
+            for key, path in item.paths.items():
+                item.document["assets"][key] |= self.rasters[path].describe_grid()
             if not item.document.get("geometry") and not item.document.get("bbox"):
                 outlines = [self.rasters[path].compute_outline() for path in item.paths.values()]
                 polygons = [[ring] for index, ring in enumerate(outlines) if ring not in outlines[:index]]

@@ -12,6 +12,7 @@ import rasterio
 import rasterio.errors
 import rasterio.shutil
 import rasterio.warp
+from rasterio._err import CPLE_BaseError
 from rasterio.windows import Window
 
 from nearcube.errors import InvalidRequestError
@@ -42,6 +43,14 @@ class RasterInfo(NamedTuple):
             np.transpose(rasterio.warp.transform(self.crs, "EPSG:4326", *points)).round(7).tolist()
         )
         return ring
+
+    def describe_grid(self) -> dict[str, Any]:
+        """Return the asset fields of `sources.stac.Grid`. A crop's STAC item often has the original's."""
+        fields: dict[str, Any] = {"proj:shape": list(self.shape), "proj:transform": list(self.transform[:6])}
+        with contextlib.suppress(CPLE_BaseError):  # The edges of a global raster may lie off the globe.
+            if np.isfinite(outline := self.compute_outline()).all():
+                fields["nearcube:outline"] = outline
+        return fields
 
 
 @contextlib.contextmanager

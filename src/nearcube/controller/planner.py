@@ -33,7 +33,7 @@ from nearcube.spec.request import (
 )
 from nearcube.spec.request_features import check_features
 from nearcube.spec.results import CellFailureError, FailureReason
-from nearcube.spec.scenes import IMPORT_SCHEME, Scene, pack_scene, unpack_scene
+from nearcube.spec.scenes import CROP_SUFFIX, IMPORT_SCHEME, Crop, Scene, pack_scene, unpack_scene
 from nearcube.spec.source import Source
 from nearcube.spec.stamps import ModelSpec
 
@@ -81,12 +81,13 @@ class _FoundScene(NamedTuple):
     epsg: int
     version: bytes
     planned: PlanScene
+    crop: Crop | None
 
 
 def pin_request(request_json: bytes, plan_data: bytes) -> bytes:
     """Return a request with a `pin` section that names the scene versions of its plan."""
     scenes = (unpack_scene(item.packed) for item in decode(plan_data, Plan).scenes)
-    versions = {scene.item_id: scene.compute_version() for scene in scenes}
+    versions = {scene.pin_name: scene.compute_version() for scene in scenes}
     pin = {"plan": digest_bytes(plan_data), "scenes": versions}
     return encode_canonical(decode_json(request_json) | {"pin": pin})
 
@@ -106,6 +107,8 @@ def summarize_request(
     check_features(model.features if model else (), recipe)
     cells = [cell for group in select_groups(request) for cell in group.cells]
     bounds = shapely.total_bounds(compute_footprints(cells)) + AREA_MARGIN * np.array([-1, -1, 1, 1])
+    if source.url:  # An import applies throughout the archive's item, which its own bounds do not delimit.
+        bounds = np.array([-np.inf, -np.inf, np.inf, np.inf])
     return RequestSummary(
         encode_request(request), source, recipe, model, pinned_plan, len(cells), tuple(bounds.tolist())
     )
@@ -174,7 +177,7 @@ def _find_request_scenes(
         shapely.geometrycollections(footprints),
         (decode(record, ImportRecord) for record in inputs.imports),
         inputs.generations,
-        None if versions is None else set(versions),
+        None if versions is None else {name.removesuffix(CROP_SUFFIX) for name in versions},
     )
     return scenes if versions is None else _select_pinned_scenes(scenes, versions)
 
@@ -183,8 +186,8 @@ def _select_pinned_scenes(
     scenes: Iterable[tuple[Scene, shapely.Geometry]], versions: dict[str, str]
 ) -> Iterator[tuple[Scene, shapely.Geometry]]:
     for scene, footprint in scenes:
-        if versions.get(scene.item_id) == scene.compute_version():
-            del versions[scene.item_id]
+        if versions.get(scene.pin_name) == scene.compute_version():
+            del versions[scene.pin_name]
             yield scene, footprint
     if versions:
         raise InvalidRequestError(
@@ -200,7 +203,7 @@ def _reduce_scene(scene: Scene, footprint: shapely.Geometry, import_ids: set[str
     import_id = object_ids[-1] if object_ids and len(object_ids) == len(hrefs) else None
     planned = PlanScene(scene.key, scene.time, footprint.wkb, import_id, pack_scene(scene))
     version = bytes.fromhex(scene.compute_version())
-    return _FoundScene(scene.tile, scene.item_id, scene.epsg or 0, version, planned)
+    return _FoundScene(scene.tile, scene.item_id, scene.epsg or 0, version, planned, scene.crop)
 
 
 def _join_scenes(
@@ -212,7 +215,7 @@ def _join_scenes(
     times = np.array([scene.planned.time for scene in scenes], np.float64)
     epsg_codes = np.array([scene.epsg for scene in scenes], np.int64)
     versions = np.frombuffer(b"".join(scene.version for scene in scenes), np.uint8).reshape(-1, 32)
-    overlaps = _intersect_footprints(groups, cell_footprints, [scene.planned.footprint for scene in scenes])
+    overlaps = _intersect_footprints(groups, cell_footprints, scenes)
     for group, (indices, cell_masks) in zip(groups, overlaps, strict=True):
         order = np.argsort(epsg_codes[indices] != group.cells[0].geobox.epsg, kind="stable")
         indices, cell_masks = indices[order], cell_masks[order]
@@ -229,14 +232,20 @@ def _join_scenes(
 
 
 def _intersect_footprints(
-    groups: list[CellGroup], cell_footprints: NDArray[np.object_], scene_footprints: list[bytes]
+    groups: list[CellGroup], cell_footprints: NDArray[np.object_], scenes: Sequence[_FoundScene]
 ) -> Iterator[tuple[NDArray[np.intp], NDArray[np.uint64]]]:
     """Yield, for each group, the indices of the scenes that intersect it and their cell masks."""
-    shape_indices: dict[bytes, int] = {}  # Most dates of a tile share one footprint.
+    shape_indices: dict[tuple[bytes, Crop | None], int] = {}  # Most dates of a tile share one footprint.
+    shape_keys = ((scene.planned.footprint, scene.crop) for scene in scenes)
     scene_shapes = np.array(
-        [shape_indices.setdefault(wkb, len(shape_indices)) for wkb in scene_footprints], np.intp
+        [shape_indices.setdefault(key, len(shape_indices)) for key in shape_keys], np.intp
     )
-    shapes = shapely.from_wkb(np.array(list(shape_indices), object))
+    shapes = shapely.from_wkb(np.array([wkb for wkb, _ in shape_indices], object))
+    crops = [
+        (index, shapely.from_wkb(crop.uncovered), crop.is_used)
+        for (_, crop), index in shape_indices.items()
+        if crop
+    ]
     first_cell = 0
     for first_group in range(0, len(groups), _JOIN_BATCH_GROUPS):
         batch = groups[first_group : first_group + _JOIN_BATCH_GROUPS]
@@ -247,6 +256,11 @@ def _intersect_footprints(
         hit_shapes, hit_cells = tree.query(shapes, predicate="intersects")
         masks = np.zeros((len(batch), len(shapes)), np.uint64)
         np.bitwise_or.at(masks, (rows[hit_cells], hit_shapes), bits[hit_cells])
+        for index, uncovered, is_used in crops:
+            outside_cells = tree.query(uncovered, predicate="intersects")
+            outside_masks = np.zeros(len(batch), np.uint64)
+            np.bitwise_or.at(outside_masks, rows[outside_cells], bits[outside_cells])
+            masks[:, index] &= ~outside_masks if is_used else outside_masks
         candidates = np.flatnonzero(np.isin(scene_shapes, hit_shapes))
         for row in masks[:, scene_shapes[candidates]]:
             yield candidates[row != 0], row[row != 0]

@@ -19,7 +19,7 @@ _DATASTRIP_START = re.compile(r"_S(\d{8}T\d{6})")
 
 
 class Candidate(NamedTuple):
-    """A packed scene, with the metadata that identifies its acquisition."""
+    """An item's packed scenes, with the metadata that identifies its acquisition."""
 
     item_id: str
     time: float
@@ -29,7 +29,7 @@ class Candidate(NamedTuple):
     processing: Processing
     footprint: shapely.Geometry
     intersects_area: bool
-    packed_scene: bytes
+    packed_scenes: tuple[bytes, ...]
     needs_etags: bool
 
 

@@ -56,14 +56,15 @@ def find_scenes(
             search_archive(session, source.url, slice_batches, collector.add_listed_items)
         candidates = collector.select_candidates()
         resolved_scenes = session.map_parallel(
-            lambda candidate: resolve_etags(session, unpack_scene(candidate.packed_scene)),
-            [candidate for candidate in candidates if candidate.needs_etags],
+            lambda packed: resolve_etags(session, unpack_scene(packed)),
+            [packed for item in candidates if item.needs_etags for packed in item.packed_scenes],
         )
         candidates.reverse()
         while candidates:  # Each candidate is released as the caller stores its scene.
             candidate = candidates.pop()
-            scene = next(resolved_scenes) if candidate.needs_etags else unpack_scene(candidate.packed_scene)
-            yield scene, candidate.footprint
+            for packed in candidate.packed_scenes:
+                scene = next(resolved_scenes) if candidate.needs_etags else unpack_scene(packed)
+                yield scene, candidate.footprint
 
 
 class _SceneCollector:
@@ -102,7 +103,7 @@ class _SceneCollector:
         """
         start, end = self._time_range
         yield create_slices(self._area_parts, start, end, connection_count)
-        footprints = [create_footprint(decode_imported_item(record)) for record in self._imports.values()]
+        footprints = list(map(create_footprint, self._iterate_unlisted_imports()))
         if len(parts := shapely.get_parts(np.array(footprints, object))):
             yield create_slices(parts, start - DAY_SECONDS, end + DAY_SECONDS, connection_count)
 
@@ -118,8 +119,8 @@ class _SceneCollector:
 
     def select_candidates(self) -> list[Candidate]:
         """Add the imported items that the archive did not list, and hand over the final scenes."""
-        for record in self._imports.values():
-            self._add_item(None, decode_imported_item(record), "")
+        for item in self._iterate_unlisted_imports():
+            self._add_item(None, item, "")
         candidates, self._candidates = self._candidates, []
         if self._pinned_item_ids is None:
             candidates = list(select_processings(candidates))
@@ -130,6 +131,12 @@ class _SceneCollector:
             hint = suggest_name(band, sorted(self._asset_keys))
             raise InvalidRequestError(f"bands: no item of source {self._source.name!r} has {band!r}; {hint}")
         return sorted(candidates, key=lambda candidate: (candidate.time, candidate.item_id))
+
+    def _iterate_unlisted_imports(self) -> Iterator[Item]:
+        """Yield the imported items near the area that the archive has not listed so far."""
+        for record in self._imports.values():
+            if self._compute_area_distance(shapely.box(*record.bounds)) <= AREA_MARGIN:
+                yield decode_imported_item(record)
 
     def _add_item(self, listed: Item | None, imported: Item | None, document_url: str) -> None:
         item = listed or imported
@@ -149,30 +156,31 @@ class _SceneCollector:
             reducer = ItemReducer(
                 self._source, self._profile, self._generations, listed, imported, document_url
             )
-            scene = reducer.create_scene(self._recipe, time)
+            scenes = reducer.create_scenes(self._recipe, time, footprint, self._area_index)
         except InvalidRequestError:
             raise
         except ITEM_ERRORS as error:
             raise ArchiveUnavailableError(
                 f"the item {item.id!r} of source {self._source.name!r} is invalid: {error}"
             ) from None
-        if self._unseen_bands:
-            bands = zip(self._recipe.source_bands, scene.bands, strict=True)
+        if self._unseen_bands and scenes:
+            bands = zip(self._recipe.source_bands, scenes[-1].bands, strict=True)
             keys = item.assets.keys() | (imported.assets if imported else ())
             self._unseen_bands -= {band for band, granule in bands if granule.asset in keys}
             self._asset_keys = keys
         self._candidates.append(
             Candidate(
-                scene.item_id,
+                str(item.id),
                 time,
-                sys.intern(scene.tile),
+                sys.intern(self._profile.get_tile(item)),
                 sys.intern(self._profile.get_platform(item)),
                 get_datastrip(item),
                 reducer.processing,
                 footprint,
                 distance == 0,
-                pack_scene(scene),
-                PENDING_ETAG in [granule.etag for granule in scene.granules + scene.offset_evidence],
+                tuple(map(pack_scene, scenes)),
+                PENDING_ETAG
+                in [granule.etag for scene in scenes for granule in scene.granules + scene.offset_evidence],
             )
         )
         self._check_granule_count(len(self._candidates) // _MAX_PROCESSINGS)

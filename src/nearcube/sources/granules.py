@@ -4,16 +4,18 @@ from collections.abc import Mapping
 
 import blake3
 import msgspec
+import shapely
 from msgspec.structs import replace
 
 from nearcube.errors import InvalidRequestError
+from nearcube.sources.crops import find_crop_extent
 from nearcube.sources.hrefs import create_signing_href, remove_credentials, resolve_remote_href, select_href
 from nearcube.sources.imports import DERIVED_PROPERTY
 from nearcube.sources.item_lookup import create_lookup_url
 from nearcube.sources.profiles.base import Conversion, Profile
 from nearcube.sources.stac import Asset, Item
 from nearcube.spec.recipe import Recipe
-from nearcube.spec.scenes import Granule, Scene
+from nearcube.spec.scenes import Crop, Granule, Scene
 from nearcube.spec.source import Source
 
 PENDING_ETAG = ""  # Of a granule that has no version until the archive is asked for its ETag.
@@ -47,10 +49,31 @@ class ItemReducer:
         self._item_url = resolve_remote_href(self_href, document_url) or document_url
         self._conversions: dict[str, Conversion] = {}  # By band.
         self._first_asset: Asset | None = None
+        self._crop_extents: dict[str, shapely.Geometry] = {}  # By imported asset.
+        self._uses_crops = False
         self.processing = profile.get_processing(item)
 
-    def create_scene(self, recipe: Recipe, time: float) -> Scene:
-        """Return the scene, in which some granules may still have PENDING_ETAG."""
+    def create_scenes(
+        self, recipe: Recipe, time: float, footprint: shapely.Geometry, area_index: shapely.STRtree
+    ) -> list[Scene]:
+        """Return the scenes that the area may read. Some granules may still have PENDING_ETAG.
+
+        There is one scene, unless an imported file is a crop of the archive's item.
+        """
+        scene = self._create_scene(recipe, time)
+        if not self._crop_extents:
+            return [scene]
+        extent = shapely.intersection_all(list(self._crop_extents.values()))
+        uncovered = footprint.difference(extent)
+        scenes = []
+        if area_index.query(uncovered, predicate="intersects").size:
+            scenes.append(replace(scene, crop=Crop(uncovered.wkb, False)))
+        if area_index.query(extent, predicate="intersects").size:
+            self._uses_crops = True
+            scenes.append(replace(self._create_scene(recipe, time), crop=Crop(uncovered.wkb, True)))
+        return scenes
+
+    def _create_scene(self, recipe: Recipe, time: float) -> Scene:
         bands = tuple([self._create_granule(band) for band in recipe.source_bands])
         mask = self._create_granule(None) if recipe.read_rule.mask else None
         evidence: tuple[Granule, ...] = ()
@@ -89,10 +112,14 @@ class ItemReducer:
         granule = self._create_listed_granule(band, key, index, listed) if listed else None
         imported_key, imported_index, imported = self._find_asset(self._imported, band)
         if imported is None:
-            key = key or imported_key
-            return granule or Granule(create_id(self._scene_key, key, "absent"), key, "")
+            return granule or self._create_absent_granule(key or imported_key)
         if granule and granule.checksum in (imported.checksum, *imported.checksums):
             return replace(granule, href=imported.href, size=imported.size, checksum=imported.checksum)
+        if self._listed and self._imported and not self._uses_crops:
+            extent = find_crop_extent(self._listed, key, self._imported, imported_key)
+            if extent is not None:
+                self._crop_extents[imported_key] = extent
+                return granule or self._create_absent_granule(key or imported_key)
 
         item = self._get_imported_metadata(imported)
         # A file that came without metadata is taken to follow the conventions of the asset that it replaces.
@@ -114,6 +141,9 @@ class ItemReducer:
             imported_index,
             *self._get_conversion(item, band, described, imported_index),
         )
+
+    def _create_absent_granule(self, key: str) -> Granule:
+        return Granule(create_id(self._scene_key, key, "absent"), key, "")
 
     def _get_imported_metadata(self, asset: Asset) -> Item:
         """Return the item whose properties describe the imported `asset`."""

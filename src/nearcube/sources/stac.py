@@ -15,6 +15,9 @@ _FIELD_NAMES = {
     "checksum": "file:checksum",
     "checksums": "nearcube:checksums",
     "item_properties": "nearcube:properties",
+    "outline": "nearcube:outline",
+    "shape": "proj:shape",
+    "transform": "proj:transform",
     "proj_epsg": "proj:epsg",
     "proj_code": "proj:code",
     "proj_wkt2": "proj:wkt2",
@@ -104,6 +107,14 @@ class Asset(Band):
         return levels
 
 
+class Grid(_Object):
+    """The pixel grid of an asset. It is unvalidated, because only imports need it."""
+
+    shape: Any = None
+    transform: Any = None
+    outline: list[list[float]] | None = None  # Of an imported file: its edges in EPSG:4326.
+
+
 _decode_asset = msgspec.json.Decoder(Asset, strict=False).decode
 
 
@@ -132,6 +143,13 @@ class Item(_Object):
     def decode_asset(self, key: str) -> Asset:
         """Decode the asset `key`."""
         return _decode_asset(self.assets[key])
+
+    def decode_grid(self, key: str) -> Grid:
+        """Decode the grid of the asset `key`, with the item's properties as defaults."""
+        grid = msgspec.json.decode(self.assets[key], type=Grid)
+        grid.shape = grid.shape or self.properties.get("proj:shape")
+        grid.transform = grid.transform or self.properties.get("proj:transform")
+        return grid
 
     def get_links(self, relation: str) -> list[Link]:
         """Return the links of type `relation` that have an href."""

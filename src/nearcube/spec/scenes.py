@@ -13,6 +13,7 @@ SECONDS_PER_DEGREE = DAY_SECONDS / 360  # Of longitude, in mean solar time.
 
 # An imported file is a byte range of a stored object: "nearcube-object://<object id>/<offset>/<size>".
 IMPORT_SCHEME = "nearcube-object"
+CROP_SUFFIX = "#nearcube-crop"
 
 
 class Granule(Record, frozen=True):
@@ -30,6 +31,13 @@ class Granule(Record, frozen=True):
     nodata: float | None = None  # None defers to the file's header.
 
 
+class Crop(Record, frozen=True):
+    """Divides an item's cells between two scenes: one with its imported crops, and one without them."""
+
+    uncovered: bytes  # WKB in EPSG:4326: the part of the footprint that a crop lacks.
+    is_used: bool  # Whether this is the scene with the crops, for the cells that are outside `uncovered`.
+
+
 class Scene(Record, frozen=True):
     """One STAC item, reduced to the granules that a recipe reads."""
 
@@ -43,6 +51,12 @@ class Scene(Record, frozen=True):
     # Not empty if metadata cannot tell whether `Granule.offset` is already applied to the stored values:
     # the (red, mask) granules whose pixels decide it.
     offset_evidence: tuple[Granule, ...] = ()
+    crop: Crop | None = None
+
+    @property
+    def pin_name(self) -> str:
+        """The scene's key in the `pin` section of a request."""
+        return self.item_id + (CROP_SUFFIX if self.crop and self.crop.is_used else "")
 
     @property
     def granules(self) -> tuple[Granule, ...]:

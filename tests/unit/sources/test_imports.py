@@ -9,15 +9,26 @@ import numpy as np
 import pytest
 import rasterio
 import rasterio.shutil
+import rasterio.warp
 import shapely
 
 from nearcube.client.imports import LocalImport
+from nearcube.controller import planner
+from nearcube.controller.plan import Plan
 from nearcube.errors import InvalidRequestError
 from nearcube.sources.errors import ArchiveUnavailableError
 from nearcube.sources.imports import merge_import_records
-from nearcube.spec.encoding import digest_bytes
+from nearcube.spec.encoding import decode, digest_bytes, encode
+from nearcube.spec.scenes import unpack_scene
 from nearcube.spec.source import Source
-from tests.support.stac_server import REAL_DATA, create_item, list_scenes, requires_real_data, write_raster
+from tests.support.stac_server import (
+    RASTER_BOUNDS,
+    REAL_DATA,
+    create_item,
+    list_scenes,
+    requires_real_data,
+    write_raster,
+)
 
 SENTINEL2 = Source("test", collection="c", profile="sentinel-2-l2a")
 LANDSAT = Source("test", profile="landsat-c2-l2")
@@ -100,7 +111,9 @@ def test_loose_file_overrides_one_asset_of_the_archive(store, tmp_path, server, 
     data = write_raster(tmp_path / item_id / "B04.tif", 1500).read_bytes()
     checksum = "1220" + hashlib.sha256(data if is_same_content else b"other").hexdigest()
     properties = {"earthsearch:boa_offset_applied": True}
-    server.items = [create_item(item_id, properties=properties, **{"file:checksum": checksum})]
+    grid = {"proj:shape": [64, 64], "proj:transform": [10, 0, RASTER_BOUNDS[0], 0, -10, RASTER_BOUNDS[3]]}
+    fields = {"file:checksum": checksum, "proj:epsg": 32632, **grid}
+    server.items = [create_item(item_id, properties=properties, **fields)]
     source = server.create_source()
     (before,) = list_scenes(source)
     (after,) = list_scenes(source, imports=store.import_path(source, tmp_path))
@@ -271,3 +284,48 @@ def test_real_sidecar_series_is_imported_losslessly(store):
     assert store.summary.skipped == {"remote": 8, "absent": 2, "unused": 0}
     assert_same_raster(store.read_href(scene.bands[0].href), directory / "B04.tif")
     assert_same_raster(store.read_href(scene.mask.href), directory / "SCL.tif")
+
+
+def plan_cells(source, records, request_json):
+    """Return the encoded plan, and each cell's cube id and red hrefs by its left edge."""
+    summary = planner.summarize_request(request_json, {source.name: source}, None)
+    data, _ = planner.create_plan(planner.PlanningInput(summary, {}, list(map(encode, records)), {}, None))
+    plan, cells = decode(data, Plan), {}
+    for group in plan.groups:
+        indices, masks = np.frombuffer(group.scene_indices, "<u4"), np.frombuffer(group.cell_masks, "<u8")
+        for item in group.cells:
+            scenes = [unpack_scene(plan.scenes[i].packed) for i in indices[masks >> item.cell.index & 1 == 1]]
+            cells[item.cell.geobox.left] = item.cube_id, [scene.bands[0].href for scene in scenes]
+    return data, cells
+
+
+def test_crop_serves_only_the_cells_that_it_covers_in_any_region(store, tmp_path, server):
+    def create_request(left):
+        region = {"bbox": [left + 100, 5_060_100, 629_900, 5_065_400], "crs": "EPSG:32632"}
+        dates = {"start": "2024-06-01", "end": "2024-06-01"}
+        return json.dumps({"source": "test", "region": region, "dates": dates, "bands": ["red"]}).encode()
+
+    item_id = "S2A_32TPR_20240601_0_L2A"
+    server.items, source = [create_item(item_id)], server.create_source()
+    transform = rasterio.Affine(100, 0, 612_000, 0, -100, 5_065_500)  # One cell, and 400 m of the next.
+    data = write_raster(tmp_path / item_id / "B04.tif", 1500, transform=transform).read_bytes()
+    records, request_json = store.import_path(source, tmp_path), create_request(612_000)
+    before = plan_cells(source, [], request_json)[1]
+    plan_data, after = plan_cells(source, records, request_json)
+    assert after[612_000][0] != before[612_000][0]
+    assert list(map(store.read_href, after[612_000][1])) == [data]
+    assert (after[618_000], after[624_000]) == (before[618_000], before[624_000])
+    assert plan_cells(source, records, create_request(624_000))[1] == {624_000: after[624_000]}
+    assert plan_cells(source, records, planner.pin_request(request_json, plan_data))[1] == after
+
+
+@pytest.mark.parametrize("has_only_bbox", [False, True])
+def test_whole_file_is_no_crop_of_an_approximate_footprint(store, tmp_path, server, has_only_bbox):
+    item_id, transform = "S2A_32TPR_20240601_0_L2A", rasterio.Affine(2000, 0, 600_000, 0, -2000, 5_128_000)
+    write_raster(tmp_path / item_id / "B04.tif", 1500, transform=transform)
+    tile = shapely.box(600_000, 5_000_000, 728_000, 5_128_000)
+    geometry = rasterio.warp.transform_geom("EPSG:32632", "EPSG:4326", tile)
+    item = create_item(item_id, bounds=shapely.geometry.shape(geometry).bounds)
+    server.items, source = [item if has_only_bbox else item | {"geometry": geometry}], server.create_source()
+    (scene,) = list_scenes(source, imports=store.import_path(source, tmp_path))
+    assert scene.crop is None and store.read_href(scene.bands[0].href)
