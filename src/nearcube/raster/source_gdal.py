@@ -13,7 +13,7 @@ import numpy as np
 import rasterio
 from numpy.typing import NDArray
 from rasterio._err import CPLE_BaseError
-from rasterio.enums import MaskFlags
+from rasterio.enums import ColorInterp, MaskFlags
 from rasterio.errors import CRSError, NotGeoreferencedWarning, RasterioError
 
 from nearcube.raster.pack_blocks import RasterHeader
@@ -52,12 +52,18 @@ def _open_dataset(data: bytes) -> Iterator[Any]:
         raise SourceFormatError(f"the file cannot be decoded: {error.__cause__ or error}") from None
 
 
+def _has_internal_mask(dataset: Any) -> bool:
+    return bool(dataset.mask_flag_enums[0] == [MaskFlags.per_dataset])
+
+
+def _flag_alpha_bands(dataset: Any) -> NDArray[np.bool_]:
+    # GDAL's mask flags omit an alpha band if the file also has a nodata value or an internal mask.
+    return np.array([color == ColorInterp.alpha for color in dataset.colorinterp])
+
+
 def _get_masked_dtype(dataset: Any) -> str | None:
     """Return the type that holds the pixels and NaN, if an alpha band or an internal mask marks nodata."""
-    if dataset.nodata is not None:
-        return None
-    flags = dataset.mask_flag_enums[0]
-    has_mask = MaskFlags.per_dataset in flags and MaskFlags.nodata not in flags
+    has_mask = _has_internal_mask(dataset) or _flag_alpha_bands(dataset).any()
     return np.promote_types(dataset.dtypes[0], "float32").name if has_mask else None
 
 
@@ -82,7 +88,12 @@ def read_header(data: bytes) -> tuple[RasterHeader, int]:
 def read_windows(data: bytes, windows: Iterable[Window]) -> Iterator[NDArray[Any]]:
     """Yield the (band, row, column) pixels of each of `windows`."""
     with _open_dataset(data) as dataset:
-        dtype = _get_masked_dtype(dataset)
+        dtype, is_alpha = _get_masked_dtype(dataset), _flag_alpha_bands(dataset)
         for row, column, height, width in windows:
-            pixels = dataset.read(window=((row, row + height), (column, column + width)), masked=bool(dtype))
-            yield pixels.astype(dtype).filled(np.nan) if dtype else pixels
+            window = (row, row + height), (column, column + width)
+            pixels = dataset.read(window=window, out_dtype=dtype)
+            if is_alpha.any():
+                pixels[~is_alpha[:, None, None] & ~pixels[is_alpha].all(axis=0)] = np.nan
+            if _has_internal_mask(dataset):
+                pixels[:, dataset.read_masks(1, window=window) == 0] = np.nan
+            yield pixels

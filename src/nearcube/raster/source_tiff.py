@@ -17,7 +17,7 @@ MAX_HEADER_BYTES = 4 << 20  # A header that ends later follows the pixels, so th
 
 _MAX_DIRECTORY_COUNT = 64
 _MASK_SUBFILE = 4  # A flag of _SUBFILE_TYPE.
-_SUBFILE_TYPE, _GDAL_NODATA = 254, 42113
+_SUBFILE_TYPE = 254
 _WIDTH, _HEIGHT, _BITS_PER_SAMPLE, _COMPRESSION, _PHOTOMETRIC, _FILL_ORDER = 256, 257, 258, 259, 262, 266
 _SAMPLES_PER_PIXEL, _PLANAR_CONFIGURATION, _PREDICTOR, _SAMPLE_FORMAT = 277, 284, 317, 339
 _TILE_WIDTH, _TILE_HEIGHT, _TILE_OFFSETS, _TILE_BYTE_COUNTS = 322, 323, 324, 325
@@ -79,6 +79,7 @@ class TiffLayout:
     """Where the pixels are, and how they are encoded."""
 
     header_size: int  # The directories and their values lie before this offset.
+    image_header_size: int  # The same for the first directory alone.
     header_key: bytes  # Equal for files whose size, type, georeferencing and nodata value are equal.
     grid: TileGrid | None  # None for a file with strips or an internal mask, which is read whole.
     is_deflated: bool  # Then each tile ends with a checksum of its pixels.
@@ -89,7 +90,7 @@ class TiffLayout:
 def parse_tiff_layout(prefix: bytes | memoryview) -> TiffLayout:
     """Parse the first bytes of a TIFF file. Raise `IncompleteHeaderError` if more are required."""
     order = "<" if prefix[:2] == b"II" else ">"
-    (tags, *other_directories), header_size = _read_directories(memoryview(prefix), order)
+    (tags, *other_directories), end_offsets = _read_directories(memoryview(prefix), order)
     # The flag is in the lowest byte and the others are 0, so the sum is right for either byte order.
     has_mask = any(sum(other.get(_SUBFILE_TYPE, (0, b""))[1]) & _MASK_SUBFILE for other in other_directories)
 
@@ -125,12 +126,14 @@ def parse_tiff_layout(prefix: bytes | memoryview) -> TiffLayout:
     header_key = bytes([has_mask]) + b"".join(
         b"%d:%d:%b" % (tag, len(value), value) for tag, (_, value) in tags.items() if tag not in _CONTENT_TAGS
     )
-    return TiffLayout(header_size, header_key, grid, is_deflated, is_directly_decodable, predictor == 2)
+    return TiffLayout(
+        end_offsets[-1], end_offsets[0], header_key, grid, is_deflated, is_directly_decodable, predictor == 2
+    )
 
 
-def _read_directories(prefix: memoryview, order: str) -> tuple[list[dict[int, tuple[int, bytes]]], int]:
-    """Return each directory's element size and value bytes by tag, and the end of the last byte read."""
-    header_size = 0
+def _read_directories(prefix: memoryview, order: str) -> tuple[list[dict[int, tuple[int, bytes]]], list[int]]:
+    """Return each directory's element size and value bytes by tag, and the prefix size that includes each."""
+    header_size, end_offsets = 0, []
 
     def read_bytes(offset: int, size: int) -> memoryview:
         nonlocal header_size
@@ -159,8 +162,8 @@ def _read_directories(prefix: memoryview, order: str) -> tuple[list[dict[int, tu
         for offset, size, element_size, tag in sorted(locations, reverse=True):
             tags[tag] = element_size, bytes(read_bytes(offset, size))
         directories.append(tags)
+        end_offsets.append(header_size)
         (directory_offset,) = pointer.unpack(entries[-pointer.size :])
-        # Later directories may follow the pixels. Only a file without a nodata value needs its mask.
-        if not directory_offset or _GDAL_NODATA in directories[0]:
+        if not directory_offset:
             break
-    return directories, header_size
+    return directories, end_offsets

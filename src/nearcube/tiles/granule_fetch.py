@@ -221,7 +221,7 @@ class GranuleFetch:
         while (prefix := self._read_prefix(size)).startswith(source_tiff.TIFF_SIGNATURES):
             try:
                 self._layout = source_tiff.parse_tiff_layout(prefix)
-                self._header_digest = xxhash.xxh3_64_intdigest(prefix[: self._layout.header_size])
+                self._header_digest = xxhash.xxh3_64_intdigest(prefix[: self._layout.image_header_size])
                 break
             except IncompleteHeaderError as error:
                 if error.required_size > min(source_tiff.MAX_HEADER_BYTES, self._file.size or 0):

@@ -73,11 +73,12 @@ def test_unusual_layouts_equal_rasterio(shape, dtype, options):
 
 @pytest.mark.parametrize("driver", ["GTiff", "COG"])
 @pytest.mark.parametrize("has_alpha", [False, True])
-def test_pixels_under_a_mask_band_are_nan(tmp_path, driver, has_alpha):
+@pytest.mark.parametrize("nodata", [None, 2])
+def test_pixels_under_a_mask_band_are_nan(tmp_path, driver, has_alpha, nodata):
     pixels = np.random.default_rng(0).integers(0, 3, (1 + has_alpha, 600, 150), np.uint8)
     is_valid = pixels[-1] > 0 if has_alpha else np.tri(600, 150, dtype=bool)
     path = tmp_path / "masked.tif"
-    path.write_bytes(encode_raster(pixels, **TILED | ({"alpha": "yes"} if has_alpha else {})))
+    path.write_bytes(encode_raster(pixels, nodata=nodata, **TILED | ({"alpha": "yes"} if has_alpha else {})))
     decode_file(path.read_bytes())  # Caches the header, which an internal mask leaves unchanged.
     if not has_alpha:
         with rasterio.Env(GDAL_TIFF_INTERNAL_MASK=True), rasterio.open(path, "r+") as dataset:
@@ -85,7 +86,9 @@ def test_pixels_under_a_mask_band_are_nan(tmp_path, driver, has_alpha):
             dataset.write_mask(is_valid)
     if driver == "COG":
         rasterio.shutil.copy(path, path := tmp_path / "cog.tif", driver)
-    decoded = decode_window(decode_file(path.read_bytes())[0], 0, 0, 600, 150)
+    blocks = decode_file(path.read_bytes())[0]
+    assert blocks.layer.header.nodata == nodata
+    decoded = decode_window(blocks, 0, 0, 600, 150)
     np.testing.assert_array_equal(decoded, np.where(is_valid, pixels[0], np.nan))
 
 
