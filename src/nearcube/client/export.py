@@ -4,13 +4,11 @@ import os
 from pathlib import Path
 from typing import IO
 
-import msgspec
-
 from nearcube.client.artifacts import ArtifactLocator
-from nearcube.client.download_directory import check_relative_path, lock_exclusively
+from nearcube.client.download_directory import lock_exclusively
+from nearcube.client.export_stac import publish_collection
 from nearcube.client.progress import ProgressLine, format_bytes
 from nearcube.errors import InvalidRequestError, NearcubeError
-from nearcube.exports.options import get_item_directory_name
 from nearcube.spec.encoding import Record
 from nearcube.spec.results import JobStatus, ObjectLocation
 from nearcube.storage.marker import BLOB_FILE, CorruptObjectError, Marker
@@ -45,8 +43,9 @@ def save_export(locator: ArtifactLocator, status: JobStatus, path: Path, progres
         os.fsync(file.fileno())
         byte_count = file.tell()
         if path.suffix.lower() == ".json":
-            _extract_items(file, path.with_name(get_item_directory_name(path.name)))
-        partial_path.replace(path)
+            publish_collection(file, partial_path, path)
+        else:
+            partial_path.replace(path)
     return byte_count
 
 
@@ -79,13 +78,3 @@ def _keep_verified_prefix(file: IO[bytes], marker: Marker) -> int:
             break
         size += extent.size
     return file.truncate(file.seek(size))
-
-
-def _extract_items(file: IO[bytes], item_directory: Path) -> None:
-    """Write each line after the first as a STAC item, and truncate `file` to the collection."""
-    file.seek(0)
-    collection_size = len(file.readline())
-    item_directory.mkdir(exist_ok=True)
-    for line in file:
-        (item_directory / check_relative_path(f"{msgspec.json.decode(line)['id']}.json")).write_bytes(line)
-    file.truncate(collection_size)

@@ -48,6 +48,6 @@ def parse_options(spec: ExportSpec) -> ExportOptions:
         raise InvalidRequestError(f"Invalid export option: {error}") from None
 
 
-def get_item_directory_name(collection_file_name: str) -> str:
-    """Return the name of the directory, next to a STAC collection's file, that holds its items."""
+def get_item_directory_prefix(collection_file_name: str) -> str:
+    """Return how the name of a STAC collection's item directory, which is next to its file, starts."""
     return f"{collection_file_name.rsplit('.', 1)[0]}-items"

@@ -8,9 +8,10 @@ import numpy as np
 import shapely
 
 from nearcube.errors import InvalidRequestError
-from nearcube.exports.options import get_item_directory_name
+from nearcube.exports.options import get_item_directory_prefix
 from nearcube.exports.predictions import PredictionSpool
 from nearcube.spec.artifact_files import CUBE_DIRECTORY, RASTER_FILE, SAMPLES_FILE, VALUES_FILE
+from nearcube.spec.encoding import digest_value
 from nearcube.spec.grid import compute_geobox_footprints
 from nearcube.spec.request import Request
 from nearcube.spec.results import Manifest
@@ -36,7 +37,10 @@ def write_stac(
         cell.cell_id: name for name in _MEDIA_TYPES for cell in predictions.select_cells(name)
     }
     start, end = f"{request.dates.start}T00:00:00Z", f"{request.dates.end}T23:59:59Z"
-    item_directory = get_item_directory_name(file_name)
+    # Other items get another directory, so that replacing the collection's file switches all of them at once.
+    stamps = [(cell.cell_id, cell.cube_stamp, cell.prediction_stamp) for cell in cells]
+    digest = digest_value((file_name, manifest.identity, stamps))
+    item_directory = f"{get_item_directory_prefix(file_name)}-{digest[:12]}"
     collection = {
         "type": "Collection",
         "stac_version": _STAC_VERSION,

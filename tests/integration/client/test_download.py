@@ -133,6 +133,29 @@ def test_stac_collection_is_valid_and_locates_the_download(job, cell_directory, 
     assert cog_validate(assets["prediction"].get_absolute_href(), strict=True)[0]
 
 
+def test_stac_export_switches_all_items_at_once_and_deletes_the_earlier_ones(job, tmp_path, monkeypatch):
+    path = tmp_path / "collection.json"
+    job.export(path)
+    expected = read_tree(tmp_path)
+    (directory,) = tmp_path.glob("collection-items-*")
+    earlier_directory = directory.rename(tmp_path / f"collection-items-{'0' * 12}")
+    path.write_text(path.read_text().replace(directory.name, earlier_directory.name))
+    earlier = read_tree(tmp_path)
+
+    def interrupt_export(directories):
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr("nearcube.client.export_stac.sync_trees", interrupt_export)
+        job.export(path)
+    assert earlier.items() <= read_tree(tmp_path).items()
+
+    (earlier_directory / "notes.json").write_text("{}")
+    job.export(path)
+    (earlier_directory / "notes.json").unlink()
+    assert read_tree(tmp_path) == expected
+
+
 def test_reads_survive_one_dead_node_and_fail_without_any(
     deployment, job, reference_directory, tmp_path, monkeypatch
 ):
