@@ -235,7 +235,7 @@ async def test_backup_under_load_is_consistent(catalog, connect, settings, tmp_p
     assert await restore_catalog(target, tmp_path / "backup") == await backup
     values = await read_values(await connect(target))
     assert values.pop("job/first-page") == values.pop("pin/last-page")
-    assert values == await read_values(catalog, "object/")
+    assert values == await read_values(catalog, "object/") | {keys.RECOVERY: b""}
 
 
 async def test_interrupted_restore_blocks_daemons_until_it_is_repeated(
@@ -257,7 +257,7 @@ async def test_interrupted_restore_blocks_daemons_until_it_is_repeated(
     with pytest.raises(ConflictError, match="partly restored"):
         await open_catalog(settings)
     await restore_catalog(settings, path)
-    assert await read_values(await connect(settings)) == values
+    assert await read_values(await connect(settings)) == values | {keys.RECOVERY: b""}
 
     with pytest.raises(ConflictError, match="has been used"):
         await restore_catalog(settings, path)

@@ -122,7 +122,11 @@ def test_index_is_rebuilt_from_markers_after_the_catalog_is_lost(local_cluster, 
     local_cluster.stop()
     shutil.rmtree(os.path.dirname(local_cluster.catalog_settings.sqlite_path))
     local_cluster.start()
+    assert "--after-recovery" in local_cluster.run_cli("gc", expected_status=1).stderr
     result = local_cluster.run_json("catalog", "rebuild-index", "--config", local_cluster.directory)
     assert result["adopted"]["node0"] > 0
+    local_cluster.run_cli("gc", expected_status=1)
     add_source(local_cluster, archive)
     check_all_cubes_are_reused(local_cluster, request_path)
+    local_cluster.run_cli("gc", "--after-recovery")
+    assert local_cluster.run_json("gc")["deleted_objects"] == 0

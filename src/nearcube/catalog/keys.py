@@ -3,6 +3,8 @@
 FORMAT = "format"  # The catalog's format version, an integer.
 BACKUP = "backup"  # Empty. A backup writes it, and holds the catalog as of that write.
 RESTORE = "restore"  # The digest of the backup being restored. Daemons refuse to start meanwhile.
+IDENTITY = "identity"  # Random digits. Nodes keep a copy, by which they notice a replaced catalog.
+RECOVERY = "recovery"  # Empty. Jobs or imports may have been lost, so `gc` needs a confirmation.
 BOOTSTRAPS = "bootstrap/"  # <token key>: empty. This first token was registered once, and may be revoked.
 LEADER = "leader"  # ControllerRecord. The revision is the leader's fencing token.
 SEQUENCE = "sequence"  # Random id of the leader's latest transaction, which makes its retries idempotent.

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Coroutine, Iterable
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, TypeVar
 
 import typer
 
@@ -10,7 +10,8 @@ from nearcube.cli.output import JsonOption, format_table, print_progress, print_
 from nearcube.cluster.configuration import read_configuration
 from nearcube.cluster.member.protocol import MemberStatus
 from nearcube.cluster.member_client import MemberClient
-from nearcube.spec.settings import CatalogSettings
+
+T = TypeVar("T")
 
 app = typer.Typer(help="Inspect, recover, back up and restore the catalog.", no_args_is_help=True)
 
@@ -42,7 +43,10 @@ def recover_catalog(
     as_json: JsonOption = False,
 ) -> None:
     """Restart a catalog that has no quorum without some members. Writes that only they hold are lost."""
+    from nearcube.cluster import backup
+
     members = MemberClient(read_configuration(config)).recover_without(without)
+    _run_operation(backup.record_lost_writes, config)
     print_result(members, as_json, format_members(members))
 
 
@@ -53,10 +57,8 @@ def remove_member(name: str, config: ConfigurationOption, as_json: JsonOption = 
     print_result({"removed": name}, as_json, f"Removed the member {name}.")
 
 
-def _run_transfer(
-    transfer: Callable[[CatalogSettings, Path], Coroutine[Any, Any, int]], config: Path, file: Path
-) -> int:
-    """Run a backup or restore against the catalog that `config` describes."""
+def _run_operation(operation: Callable[..., Coroutine[Any, Any, T]], config: Path, *arguments: Path) -> T:
+    """Run `operation` against the catalog that `config` describes."""
     import asyncio
 
     from nearcube.cluster.credentials import find_credentials
@@ -64,7 +66,7 @@ def _run_transfer(
 
     configuration = read_configuration(config)
     return asyncio.run(
-        transfer(create_catalog_settings(configuration, find_credentials(configuration)), file)
+        operation(create_catalog_settings(configuration, find_credentials(configuration)), *arguments)
     )
 
 
@@ -77,7 +79,7 @@ def back_up_catalog(
     """Write a consistent copy of the catalog to FILE. The cluster keeps running."""
     from nearcube.cluster import backup
 
-    record_count = _run_transfer(backup.back_up_catalog, config, file)
+    record_count = _run_operation(backup.back_up_catalog, config, file)
     print_result({"records": record_count}, as_json, f"Wrote {record_count} records to {file}.")
 
 
@@ -90,7 +92,7 @@ def restore_catalog(
     """Load FILE into a new catalog that was started with --catalog-only."""
     from nearcube.cluster import backup
 
-    record_count = _run_transfer(backup.restore_catalog, config, file)
+    record_count = _run_operation(backup.restore_catalog, config, file)
     print_result({"records": record_count}, as_json, f"Restored {record_count} records.")
 
 

@@ -34,9 +34,15 @@ def verify_objects(
 @app.command("gc")
 def collect_garbage(
     evict_tiles: Annotated[bool, typer.Option("--evict-tiles", help="Also delete cached imagery.")] = False,
+    after_recovery: Annotated[
+        bool,
+        typer.Option(
+            "--after-recovery", help="Also delete the data of jobs and imports that the catalog lost."
+        ),
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Delete the artifacts that no job references."""
-    report = Client().collect_garbage(evict_tiles=evict_tiles)
+    report = Client().collect_garbage(evict_tiles=evict_tiles, after_recovery=after_recovery)
     text = f"Deleted {report['deleted_objects']:,} objects and freed {format_bytes(report['freed_bytes'])}."
     print_result(report, as_json, text)

@@ -91,11 +91,13 @@ class Client:
         body = {} if job_id is None else {"job_id": job_id}
         return dict(self.connection.call("POST", "/v1/verify", body, timeout=_SCAN_TIMEOUT))
 
-    def collect_garbage(self, *, evict_tiles: bool = False) -> dict[str, Any]:
-        """Delete the objects that no retained job references and, with `evict_tiles`, cached imagery."""
-        return dict(
-            self.connection.call("POST", "/v1/gc", {"evict_tiles": evict_tiles}, timeout=_SCAN_TIMEOUT)
-        )
+    def collect_garbage(self, *, evict_tiles: bool = False, after_recovery: bool = False) -> dict[str, Any]:
+        """Delete the objects that no retained job references and, with `evict_tiles`, cached imagery.
+
+        After the catalog has lost records, this is refused until one call sets `after_recovery`.
+        """
+        body = {"evict_tiles": evict_tiles, "after_recovery": after_recovery}
+        return dict(self.connection.call("POST", "/v1/gc", body, timeout=_SCAN_TIMEOUT))
 
     def create_token(self, user: str, role: Literal["user", "admin"] = "user") -> dict[str, str]:
         """Create a token for `user`. The cluster stores only its digest, so it cannot be shown again."""

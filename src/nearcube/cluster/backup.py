@@ -15,6 +15,7 @@ from nearcube.catalog import keys
 from nearcube.catalog.connect import FORMAT_VERSION, create_catalog
 from nearcube.catalog.interface import Catalog
 from nearcube.catalog.limits import split_writes
+from nearcube.catalog.recovery import record_recovery
 from nearcube.errors import ConflictError, InvalidRequestError
 from nearcube.service.files import write_private_file
 from nearcube.spec.encoding import Record, decode, digest_bytes, encode
@@ -94,10 +95,16 @@ async def restore_catalog(settings: CatalogSettings, path: Path) -> int:
         elif marker.value != digest:
             raise ConflictError("The catalog is partly restored from another backup; repeat that restore")
         revision = await catalog.commit({keys.LEADER: 0}, {keys.RESTORE: digest})
-        for writes in split_writes([*values.items(), (keys.RESTORE, None)]):
+        for writes in split_writes([*(values | {keys.RECOVERY: b""}).items(), (keys.RESTORE, None)]):
             if revision is None or await catalog.commit({keys.RESTORE: revision}, writes) is None:
                 raise ConflictError("A controller or another restore is using the catalog")
     return len(values)
+
+
+async def record_lost_writes(settings: CatalogSettings) -> None:
+    """Make `gc` ask for a confirmation, after a recovery without some members."""
+    async with _connect_catalog(settings) as catalog:
+        await record_recovery(catalog)
 
 
 async def _check_unused(catalog: Catalog) -> None:

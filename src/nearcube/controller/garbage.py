@@ -11,10 +11,19 @@ from nearcube.spec.node_calls import Sweep, SweepResult
 from nearcube.spec.records import ImportRecord, JobRecord
 
 _SWEEP_TIMEOUT = 600.0
+_RECOVERY_MESSAGE = (
+    "Nothing was deleted: the catalog was replaced, restored or recovered, so the nodes may hold the data "
+    "of jobs and imports that it has lost. Run `nearcube catalog rebuild-index`, repeat the imports and "
+    "the requests whose data must stay, and then run `nearcube gc --after-recovery`"
+)
 
 
-async def collect_garbage(state: LeaderState, evict_tiles: bool) -> dict[str, int]:
+async def collect_garbage(state: LeaderState, evict_tiles: bool, after_recovery: bool) -> dict[str, int]:
     """Delete unreferenced records, then have the nodes delete the copies that no record names."""
+    if await state.view.catalog.get_entry(keys.RECOVERY):
+        if not after_recovery:
+            raise ConflictError(_RECOVERY_MESSAGE)
+        await state.leadership.commit_batches({keys.RECOVERY: None})
     deleted_count = 0
     async with state.roots.start_collection() as protected_ids:
         root_ids = await _list_job_roots(state, list(state.view.jobs.values()))

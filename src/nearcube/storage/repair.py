@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Iterable, Mapping, Sequence
 
+from nearcube.catalog.recovery import record_recovery
 from nearcube.errors import NearcubeError, OutOfSpaceError
 from nearcube.spec.records import ObjectRecord
 from nearcube.storage import records
@@ -80,12 +81,14 @@ async def adopt_objects(
 ) -> list[str]:
     """Commit the intact copies of `object_ids` (None means all) that have no record; return their ids."""
     selected_ids = None if object_ids is None else set(object_ids)
-    adopted_ids = []
+    adopted_ids: list[str] = []
     for prefix in records.ID_PREFIXES:
         local_ids = {copy.id for copy in await DISK_THREADS.run(context.store.list_copies, prefix)}
         if selected_ids is not None:
             local_ids &= selected_ids
         unsaved_ids = local_ids - (await records.read_records(context.catalog, local_ids)).keys()
+        if unsaved_ids and selected_ids is None and not adopted_ids:
+            await record_recovery(context.catalog)
         for batch in records.split_batches(list(unsaved_ids)):
             adopted_ids += await _adopt_batch(context, committer, batch)
     return adopted_ids

@@ -1,9 +1,11 @@
 """A node's object service: start-up, background tasks and routes."""
 
 import asyncio
+from pathlib import Path
 
 from aiohttp import web
 
+from nearcube.catalog.recovery import detect_replaced_catalog
 from nearcube.service.server import create_message_response, read_message
 from nearcube.spec.node_calls import ObjectCheck, Replication, Sweep, SweepResult
 from nearcube.spec.results import ObjectLocation
@@ -36,6 +38,8 @@ class ObjectService:
         store = self.context.store
         await self.context.registration.register()
         store.disk.object_bytes = sum(await DISK_THREADS.map(self._measure_copies, records.ID_PREFIXES))
+        data_directory = Path(self.context.settings.data_dir)
+        await detect_replaced_catalog(self.context.catalog, data_directory, store.disk.object_bytes > 0)
         await self.checker.check_objects(ObjectCheck(None, read_data=False))
 
     async def run(self) -> None:

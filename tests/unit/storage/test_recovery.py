@@ -81,6 +81,7 @@ async def test_records_are_rebuilt_from_markers_without_new_copies(three_nodes):
     await three_nodes[0].catalog.commit({}, {keys.OBJECTS + location.id: None for location in locations})
     for node in three_nodes:
         await node.call_endpoint("adopt", None, list[str])
+    assert await three_nodes[0].catalog.get_entry(keys.RECOVERY)
     for location, expected_record in zip(locations, expected, strict=True):
         record = await three_nodes[0].read_record(location.id)
         assert set(record.nodes) == set(expected_record.nodes)

@@ -30,6 +30,7 @@ class _VerifyOptions(msgspec.Struct, forbid_unknown_fields=True):
 
 class _CollectionOptions(msgspec.Struct, forbid_unknown_fields=True):
     evict_tiles: bool = False
+    after_recovery: bool = False
 
 
 def _get_node_state(state: LeaderState, name: str) -> str:
@@ -138,7 +139,9 @@ async def _verify(request: web.Request, leader: Leader) -> web.Response:
 async def _collect_garbage(request: web.Request, leader: Leader) -> web.Response:
     require_admin(request)
     options = await read_json(request, _CollectionOptions) if request.body_exists else _CollectionOptions()
-    return create_json_response(await collect_garbage(leader.state, options.evict_tiles))
+    return create_json_response(
+        await collect_garbage(leader.state, options.evict_tiles, options.after_recovery)
+    )
 
 
 ROUTES: list[Route] = [
