@@ -48,7 +48,7 @@ class _Transfer:
     first_failure_at: float | None = None
     seen_success_count: int = 0
     furthest_position: int = 0
-    choose_end: Callable[[], int] | None = None
+    choose_end: Callable[[], int | None] | None = None
     is_control: bool = (
         False  # Asks once for a byte of a file that was served, to tell a bad file from an outage.
     )
@@ -71,7 +71,7 @@ class ArchiveClient:
         self._threads = ThreadPoolExecutor(_MAX_THREADS, "transfer")
         self._maintenance: asyncio.Task[None] | None = None
         self._success_count = 0
-        self._last_served_href = ""
+        self._hosts_without_etags: set[str] = set()  # Whose last file had no strong ETag.
         self._paused_until = 0.0
         self._throttled_until = 0.0
         self._last_fault = ""  # Empty if the archive has served a request since.
@@ -100,9 +100,17 @@ class ArchiveClient:
         )
 
     async def fetch_prefix(self, file: RemoteFile, choose_size: Callable[[], int], ticket: Ticket) -> int:
-        """Fetch the first bytes of `file` and return their number. `choose_size` runs once a slot is free."""
+        """Fetch the first bytes of `file` and return their number. `choose_size` runs once a slot is free.
+
+        The whole file is fetched if its server gives no means to join a prefix with the rest.
+        """
+
+        def choose_end() -> int | None:
+            is_prefix_useful = file.allows_parts or _get_host(file.href) not in self._hosts_without_etags
+            return choose_size() if is_prefix_useful else None
+
         byte_range = ByteRange(0, None, 0)
-        await self._run_transfer(_Transfer(file, byte_range, ticket, choose_end=choose_size))
+        await self._run_transfer(_Transfer(file, byte_range, ticket, choose_end=choose_end))
         return byte_range.position
 
     async def _run_transfer(self, transfer: _Transfer) -> None:
@@ -182,7 +190,11 @@ class ArchiveClient:
         else:
             self._record_success()
             self.link.record_timing(attempt.result())
-            self._last_served_href = transfer.file.href
+            self._breaker.served_href = transfer.file.href
+            if transfer.file.strong_etag:
+                self._hosts_without_etags.discard(_get_host(transfer.file.href))
+            else:
+                self._hosts_without_etags.add(_get_host(transfer.file.href))
             if transfer.byte_range.position < (transfer.byte_range.end or 0):
                 self._enqueue(transfer)  # The server limits the length of a range.
             else:
@@ -240,9 +252,9 @@ class ArchiveClient:
             asyncio.get_running_loop().call_later(delay, self._enqueue, transfer)
 
     def _start_control(self, transfer: _Transfer) -> None:
-        is_due = transfer.failure_count >= _FAILURES_BEFORE_CONTROL and self._last_served_href
+        is_due = transfer.failure_count >= _FAILURES_BEFORE_CONTROL and self._breaker.served_href
         if is_due and not any(other.is_control for other in self._unfinished):
-            file = RemoteFile(self._last_served_href, NullSpool(), (b"",))
+            file = RemoteFile(self._breaker.served_href, NullSpool(), (b"",))
             control = _Transfer(file, ByteRange(0, 1, 0), transfer.ticket, is_control=True)
             transfer.control = asyncio.create_task(self._run_transfer(control))
 
@@ -291,6 +303,10 @@ class ArchiveClient:
                 logger.warning("Cannot share the state of source %s: %s", self.source.name, error)
             if self._last_fault:
                 self._fail_expired_transfers()
+
+
+def _get_host(href: str) -> str:
+    return href.split("/", 3)[2]
 
 
 def _finish_transfer(transfer: _Transfer, error: BaseException | None) -> None:

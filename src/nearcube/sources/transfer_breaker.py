@@ -30,6 +30,7 @@ class CircuitBreaker:
     def __init__(self, catalog: Catalog, source_name: str, node_name: str) -> None:
         self.opened_at: float | None = None
         self.message = ""
+        self.served_href = ""  # Of the last file that this node got, or else another node.
         self._catalog = catalog
         self._key = keys.ARCHIVES + source_name
         self._node_name = node_name
@@ -60,6 +61,7 @@ class CircuitBreaker:
         if self.opened_at is None:
             return
         shared = decode(entry.value, ArchiveState) if entry else ArchiveState("ok")
+        self.served_href = self.served_href or shared.served_href
         self._observe_revision(entry.revision if entry else 0)
         now = time.monotonic()
         interval = min(
@@ -86,10 +88,12 @@ class CircuitBreaker:
         """
         now = time.monotonic()
         if is_idle or state.state != self._published_state or now - self._published_at > _PUBLISH_INTERVAL:
+            state = replace(state, served_href=self.served_href)
             if entry := await self._catalog.get_entry(self._key):
                 shared = decode(entry.value, ArchiveState)
                 state = replace(
                     state,
+                    served_href=state.served_href or shared.served_href,
                     bytes_per_second=state.bytes_per_second or shared.bytes_per_second,
                     request_seconds=None if is_idle else state.request_seconds or shared.request_seconds,
                 )
@@ -98,7 +102,13 @@ class CircuitBreaker:
                 self._published_state, self._published_at = state.state, now
 
     async def _write_outage(self, shared: ArchiveState, probing_node: str) -> bool:
-        state = replace(shared, state="outage", message=self.message, probing_node=probing_node)
+        state = replace(
+            shared,
+            state="outage",
+            message=self.message,
+            probing_node=probing_node,
+            served_href=self.served_href,
+        )
         revision = await self._catalog.commit({self._key: self._revision}, {self._key: encode(state)})
         if revision is not None:
             self._has_seen_outage = True

@@ -66,6 +66,7 @@ class ArchiveState(Record, frozen=True):
     bytes_per_second: float | None = None  # Of one connection.
     probing_node: str = ""
     request_seconds: float | None = None  # Mean duration of a request.
+    served_href: str = ""  # A file that was served, by which any node can tell a bad file from an outage.
 
 
 class ImportRecord(Record, frozen=True):

@@ -177,14 +177,17 @@ async def test_one_bad_file_does_not_stop_the_others(server, create_client, fetc
     bad.cancel()
 
 
-@pytest.mark.parametrize("status", [403, 500])
+@pytest.mark.parametrize(("status", "is_other_node"), [(403, False), (500, True)])
 async def test_last_bad_file_is_not_taken_for_an_outage(
-    server, create_client, fetch_file, monkeypatch, status
+    server, create_client, fetch_file, monkeypatch, status, is_other_node
 ):
     monkeypatch.setattr("nearcube.sources.transfer._MAX_RETRY_DELAY", 0.02)
     server.intercept = lambda exchange: exchange.name == "bad" and exchange.set_response(status)
     client = create_client()
     await fetch_file(client)
+    if is_other_node:
+        await client.close()
+        client = create_client()
     with pytest.raises(GranuleError, match=rf"HTTP {status}, in \d+ attempts"):
         await asyncio.wait_for(fetch_file(client, "bad"), 60)
 
