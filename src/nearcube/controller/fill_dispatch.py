@@ -34,17 +34,18 @@ def dispatch_fills(state: LeaderState, run: JobRun) -> None:
     worker_count = sum(node.worker_count for node in nodes.values())
     if not nodes or run.counts["queued"] > _MAX_BACKLOG_PER_WORKER * worker_count:
         return
+    _bypass_unavailable_archive(state, run)
     archive_counts: Counter[str] = Counter()
-    import_counts: Counter[str] = Counter()
+    local_counts: Counter[str] = Counter()
     for unit, work in state.units.fetches.items():
         if unit.assignment.job_id == run.job_id:
-            (archive_counts if work.connection_count else import_counts)[unit.node] += len(work.fills)
-    with closing(_take_fills(state, run, is_imported=False)) as fills:
+            (archive_counts if work.connection_count else local_counts)[unit.node] += len(work.fills)
+    with closing(_take_fills(state, run, is_local=False)) as fills:
         _dispatch_archive_fills(state, run, fills, archive_counts)
-    capacity = _QUEUE_DEPTH * worker_count - import_counts.total()
+    capacity = _QUEUE_DEPTH * worker_count - local_counts.total()
     if capacity >= _QUEUE_DEPTH * worker_count // 2:
-        with closing(_take_fills(state, run, is_imported=True)) as fills:
-            _dispatch_import_fills(state, run, list(islice(fills, capacity)), import_counts)
+        with closing(_take_fills(state, run, is_local=True)) as fills:
+            _dispatch_local_fills(state, run, list(islice(fills, capacity)), local_counts)
 
 
 def allocate_connections(
@@ -71,6 +72,23 @@ def allocate_connections(
             allocation[name] = count
             free_count -= max(0, count - held_count)
     return allocation
+
+
+def _is_held(state: LeaderState, run: JobRun, scene_index: int) -> bool:
+    """Return whether a node may have tiles of a scene, so that its fill may only have to copy."""
+    key = run.plan.scenes[scene_index].key
+    return any(key in state.held_scenes[name] for name in state.membership.up_nodes)
+
+
+def _bypass_unavailable_archive(state: LeaderState, run: JobRun) -> None:
+    """During an outage, try each held scene without connections, unless it has needed the archive."""
+    archive = state.view.archives.get(run.plan.source)
+    if archive is None or archive.state != "outage":
+        run.uncopyable_scenes.clear()
+    elif untried := set(run.fill_queues[False]) - run.uncopyable_scenes:
+        held = {index for index in untried if _is_held(state, run, index)}
+        run.uncopyable_scenes |= untried - held
+        run.queue_as_local(held)
 
 
 def _dispatch_archive_fills(
@@ -109,17 +127,22 @@ def _dispatch_archive_fills(
         if scene_counts[name] >= depths[name] or not (batch := dict(islice(fills, unit_size))):
             return
         scene_counts[name] += len(batch)
-        _create_fetch_unit(state, run, name, allocation[name], batch)
+        # A unit reports when its last scene ends, so a copy must not share one with a scene that may wait.
+        for index in [index for index in batch if _is_held(state, run, index)]:
+            _create_fetch_unit(state, run, name, allocation[name], {index: batch.pop(index)})
+        if batch:
+            _create_fetch_unit(state, run, name, allocation[name], batch)
 
 
-def _dispatch_import_fills(
+def _dispatch_local_fills(
     state: LeaderState, run: JobRun, fills: list[_Fill], scene_counts: Counter[str]
 ) -> None:
     nodes = state.membership.schedulable_nodes
     batches: defaultdict[str, list[_Fill]] = defaultdict(list)
     for fill in fills:
         item = state.view.objects.get_object(run.plan.scenes[fill[0]].import_id or "")
-        holders = [name for name in item.record.nodes if name in nodes] if item else []
+        names = item.record.nodes if item else [target.node for target in fill[1]]
+        holders = [name for name in names if name in nodes]
         name = min(holders or nodes, key=lambda name: scene_counts[name] / nodes[name].worker_count)
         scene_counts[name] += 1
         batches[name].append(fill)
@@ -128,14 +151,16 @@ def _dispatch_import_fills(
             _create_fetch_unit(state, run, name, 0, dict(batch[start : start + _SCENES_PER_UNIT]))
 
 
-def _take_fills(state: LeaderState, run: JobRun, is_imported: bool) -> Generator[_Fill, None, None]:
-    """Yield the next scenes to fill. Closing the generator requeues those that another job is filling."""
+def _take_fills(state: LeaderState, run: JobRun, is_local: bool) -> Generator[_Fill, None, None]:
+    """Yield the next scenes to fill. Closing the generator requeues those that another unit is filling."""
     postponed = []
+    taken_keys = set()  # An item with imported crops has two scenes of one key.
     nodes = state.membership.up_nodes
     try:
-        while run.fill_queues[is_imported]:
-            scene_index = run.pop_scene(is_imported)
-            if run.plan.scenes[scene_index].key in state.units.by_claim:
+        while run.fill_queues[is_local]:
+            scene_index = run.pop_scene(is_local)
+            key = run.plan.scenes[scene_index].key
+            if key in state.units.by_claim or key in taken_keys:
                 postponed.append(scene_index)
                 continue
             targets = [
@@ -144,6 +169,7 @@ def _take_fills(state: LeaderState, run: JobRun, is_imported: bool) -> Generator
                 if (name := group.tiles.node) in nodes
             ]
             if targets:
+                taken_keys.add(key)
                 yield scene_index, targets
     finally:
         run.queue_scenes(postponed)

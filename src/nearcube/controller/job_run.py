@@ -87,7 +87,8 @@ class JobRun:
         self.unavailable: dict[int, dict[str, GranuleFailure]] = {}  # By scene index and granule id.
         self.error_counts: Counter[str] = Counter()  # Transient errors by scene key or cell id.
         self.full_nodes: set[str] = set()
-        self.fill_queues: tuple[list[int], list[int]] = ([], [])  # Heaps of archive and imported scenes.
+        self.fill_queues: tuple[list[int], list[int]] = ([], [])  # Heaps of archive and local scenes.
+        self.uncopyable_scenes: set[int] = set()  # Known to need the archive during its current outage.
         self._is_queued = np.zeros(len(plan.scenes), bool)
         template = plan.template
         self._request_fields = digest_request_fields(
@@ -162,9 +163,15 @@ class JobRun:
                 self._is_queued[index] = True
                 heapq.heappush(self.fill_queues[self.plan.scenes[index].import_id is not None], index)
 
-    def pop_scene(self, is_imported: bool) -> int:
+    def queue_as_local(self, scene_indices: set[int]) -> None:
+        """Move scenes from the archive's queue to the local one."""
+        archive_queue, local_queue = self.fill_queues
+        archive_queue[:] = sorted(set(archive_queue) - scene_indices)
+        local_queue[:] = sorted(scene_indices.union(local_queue))
+
+    def pop_scene(self, is_local: bool) -> int:
         """Remove and return the first scene of a fill queue."""
-        index = heapq.heappop(self.fill_queues[is_imported])
+        index = heapq.heappop(self.fill_queues[is_local])
         self._is_queued[index] = False
         return index
 

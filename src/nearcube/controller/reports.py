@@ -101,6 +101,9 @@ def _apply_fills(
     failures: FailureBatch = []
     reached_nodes, unreached_nodes = set(), set()
     for (scene_index, targets), result in zip(work.fills.items(), report.fills, strict=True):
+        if result.needs_archive:
+            run.uncopyable_scenes.add(scene_index)
+            continue
         run.totals["bytes_fetched"] += result.bytes_fetched
         run.full_nodes.update(result.full_nodes)
         for granule in result.failures:

@@ -45,7 +45,7 @@ class FetchUnit(Record, frozen=True, tag="fetch"):
     user: str  # Connections are shared fairly by user, then by job.
     source: str  # Name; the settings are in the catalog.
     # This node's share of the source's `max_connections`, common to all its fetch units of the source.
-    # 0 if every granule of the unit is imported.
+    # 0 if the unit may only read imports and copy tiles.
     connection_count: int
     read_rule: ReadRule
     fills: tuple[SceneFill, ...]
@@ -121,6 +121,7 @@ class FillResult(Record, frozen=True):
     failures: tuple[GranuleFailure, ...] = ()
     bytes_fetched: int = 0
     full_nodes: tuple[str, ...] = ()  # Target nodes that refused the tiles for lack of space.
+    needs_archive: bool = False  # Nothing was stored, because the unit has no connections.
 
 
 class UnitReport(Record, frozen=True):

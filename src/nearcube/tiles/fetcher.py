@@ -45,7 +45,8 @@ class Fetcher:
 
         async def run_fill(fill: SceneFill, ticket: Ticket) -> FillResult:
             try:
-                return await fill_scene(self._context, source, unit.read_rule, fill, ticket)
+                may_fetch = unit.connection_count > 0
+                return await fill_scene(self._context, source, unit.read_rule, fill, ticket, may_fetch)
             except UnavailableError as error:
                 errors.append(str(error))
                 return FillResult((None,) * len(fill.targets))

@@ -34,20 +34,31 @@ _JPEG2000_COST = 8  # Relative to deflated bytes; less than the true 30, to keep
 _PLAN_RANK, _WRITE_RANK = 0, 1  # Planning goes first, because connections wait for it.
 
 
+class _ArchiveRequiredError(Exception):
+    """A fill that has no connections needs bytes of the archive."""
+
+
 async def fill_scene(
-    context: FillContext, source: SourceState | None, read_rule: ReadRule, fill: SceneFill, ticket: Ticket
+    context: FillContext,
+    source: SourceState | None,
+    read_rule: ReadRule,
+    fill: SceneFill,
+    ticket: Ticket,
+    may_fetch: bool,
 ) -> FillResult:
     """Run `fill`, or raise `UnavailableError`. Without `source`, only copy what its holders have."""
     scene = unpack_scene(fill.scene)
     fetched_byte_count = 0
     for remaining_count in reversed(range(_MAX_ATTEMPTS)):
-        attempt = _Attempt(context, source, read_rule, fill, scene, ticket)
+        attempt = _Attempt(context, source, read_rule, fill, scene, ticket, may_fetch)
         failures = attempt.sources.failures
         try:
             await attempt.run()
             # A repetition fetches only the granules that failed to decode, as the others are now stored.
             if "stale" not in attempt.statuses.values() and not attempt.has_damaged_transfer:
                 break
+        except _ArchiveRequiredError:
+            return FillResult((None,) * len(fill.targets), needs_archive=True)
         except (NearcubeError, OSError) as error:
             logger.warning("The fill of %s failed: %s", scene.item_id, error)
             if remaining_count:
@@ -88,6 +99,7 @@ class _Attempt:
         fill: SceneFill,
         scene: Scene,
         ticket: Ticket,
+        may_fetch: bool,
     ) -> None:
         self._context = context
         self._source = source
@@ -95,6 +107,7 @@ class _Attempt:
         self._fill = fill
         self._scene = scene
         self._ticket = ticket
+        self._may_fetch = may_fetch
         self._file_prefix = secrets.token_hex(8)
         self._staged_names = {ingest_tasks.get_decoded_name(self._file_prefix)}
         self._targets: dict[int, FillTarget] = {}  # Those whose node answers, by position in the fill.
@@ -175,6 +188,8 @@ class _Attempt:
                 await self._fetch_tiles(dict.fromkeys(unchecked_ids))
 
     async def _fetch_tiles(self, requests: dict[str, ingest_tasks.TileRequest | None]) -> bool:
+        if not self._may_fetch and any(index_granules(self._scene)[key].href for key in requests):
+            raise _ArchiveRequiredError
         if requests and self._source and not self._uses_archive:
             self._uses_archive = True
             scene_count = (

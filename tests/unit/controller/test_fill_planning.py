@@ -4,10 +4,16 @@ import numpy as np
 from hypothesis import given
 from hypothesis import strategies as st
 
-from nearcube.controller.fill_dispatch import allocate_connections
+from nearcube.catalog import keys
+from nearcube.controller.fill_dispatch import allocate_connections, dispatch_fills
 from nearcube.controller.group_tiles import GroupTiles
 from nearcube.controller.plan import PlanCell, PlanGroup
+from nearcube.controller.reports import apply_report
 from nearcube.spec.cells import Cell, GeoBox
+from nearcube.spec.encoding import encode
+from nearcube.spec.records import ArchiveState
+from nearcube.spec.units import FillResult, UnitReport
+from tests.support.scheduling import SOURCE, SimulatedCluster, SimulatedNode
 
 NODE_SETS = st.dictionaries(st.sampled_from("abcdef"), st.integers(1, 16), min_size=1)
 NOON = 43200.0
@@ -56,3 +62,26 @@ def test_moving_a_group_discards_its_tile_state():
     tiles.record_fill(0, stored_mask=0b11, covered_mask=0b11)
     tiles.assign_node("other", None)
     assert tiles.get_missing_masks().tolist() == [0b11]
+
+
+async def test_held_scene_passes_the_archive_queue_once_in_an_outage(tmp_path):
+    cluster = SimulatedCluster(tmp_path, {"a": SimulatedNode(), "b": SimulatedNode()})
+    cluster.write_keys({keys.SOURCES + SOURCE.name: encode(SOURCE)})
+    state, run = cluster.state, await cluster.add_job([[]], 1.0)
+    held_key = run.plan.scenes[-1].key
+    state.held_scenes["b"].add(held_key)
+
+    async def dispatch_held_scene():
+        run.dirty_groups.update(run.groups)
+        await state.refresh_run(run)
+        dispatch_fills(state, run)
+        return state.units.by_claim.get(held_key)
+
+    assert await dispatch_held_scene() is None and state.units.fetches
+    cluster.write_keys({keys.ARCHIVES + SOURCE.name: encode(ArchiveState("outage"))})
+    unit = await dispatch_held_scene()
+    assert (unit.assignment.claims, unit.assignment.work.connection_count) == ((held_key,), 0)
+    assert not apply_report(state, unit, UnitReport(fills=(FillResult((None,), needs_archive=True),)))
+    state.units.remove_unit(unit)
+    assert await dispatch_held_scene() is None
+    assert len(run.plan.scenes) - 1 in run.fill_queues[False]

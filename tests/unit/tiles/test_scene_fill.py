@@ -52,6 +52,7 @@ class Harness:
     def __init__(self, server, catalog, start_node):
         self.server, self.catalog, self.start_node = server, catalog, start_node
         self.nodes = {}
+        self.connection_count = 2
         self.source = Source("archive", server.url)
         server.files |= {"mask": create_mask_file(), "band": create_band_file()}
         band, mask = (Granule(name, name, f"{server.url}/{name}") for name in ("band", "mask"))
@@ -69,7 +70,9 @@ class Harness:
     async def fill_targets(self, targets, rule=RULE):
         await self.catalog.commit({}, {keys.SOURCES + "archive": encode(self.source)})
         fill = SceneFill(pack_scene(self.scene), tuple(targets), tuple(self.nodes))
-        report = await self.fetcher.run_unit(FetchUnit("job", "user", "archive", 2, rule, (fill,)))
+        report = await self.fetcher.run_unit(
+            FetchUnit("job", "user", "archive", self.connection_count, rule, (fill,))
+        )
         assert report.error is None
         assert not os.listdir(TilePaths(self.nodes["a"].settings.data_dir).staging)
         return report.fills[0]
@@ -206,7 +209,7 @@ async def test_whole_file_serves_every_later_fill(harness, cause):
     else:
         harness.server.create_etag = lambda data: 'W/"1"' if cause == "weak etag" else None
     await harness.fill(CLOUDY if cause == "mirror" else FIRST)
-    assert harness.server.count_sends("band").min() == 1
+    assert set(harness.server.count_sends("band").tobytes()) == {1}
     harness.server.files.clear()
     assert not (await harness.fill(SECOND, node="b", group_key="other")).failures
     await harness.check_cell(SECOND, "b", "other")
@@ -353,6 +356,10 @@ async def test_copies_continue_during_an_outage(harness):
     )
     await harness.fill(FIRST, node="b")
     await harness.check_cell(FIRST, "b")
+    harness.connection_count = 0
+    assert not (await harness.fill(FIRST, node="b", group_key="other")).needs_archive
+    await harness.check_cell(FIRST, "b", "other")
+    assert (await harness.fill((7, 0), node="b")).needs_archive
     assert not blocked.done()
     blocked.cancel()
     await asyncio.wait([blocked])
