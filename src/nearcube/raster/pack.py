@@ -11,7 +11,15 @@ import xxhash
 from numpy.typing import ArrayLike
 
 from nearcube.raster.errors import CorruptPackError
-from nearcube.raster.pack_blocks import BlockIndex, Blocks, Layer, LayerKey, accumulate_sizes, merge_blocks
+from nearcube.raster.pack_blocks import (
+    BlockIndex,
+    Blocks,
+    Layer,
+    LayerKey,
+    accumulate_sizes,
+    are_blocks_intact,
+    merge_blocks,
+)
 from nearcube.spec.encoding import Record, decode, encode
 from nearcube.spec.scenes import Scene
 
@@ -19,6 +27,7 @@ FORMAT_VERSION = 1
 PREFIX = struct.Struct("<8sIIQ")  # Magic number, format version, index size, index checksum.
 _MAGIC = b"NEARPACK"
 _HEAD_BYTES = 16 << 10  # The first read, which holds the whole index of a small pack.
+_SINGLE_PASS_BYTES = 256 << 10  # The temporary arrays for a larger pack would exceed the CPU cache.
 
 
 class _Index(Record, frozen=True):
@@ -103,6 +112,18 @@ class Pack:
         blocks = index.assemble_blocks(positions, self._read_ranges(index.list_ranges(positions)))
         blocks.verify_checksums(self.path)
         return blocks
+
+    def verify_blocks(self) -> None:
+        """Verify every block of every layer."""
+        if self.size > _SINGLE_PASS_BYTES:
+            for key in self.layers:
+                self.read_blocks(key)
+        elif len(self.block_ids):
+            layers, _, counts = zip(*self.layer_spans.values(), strict=True)
+            seeds = np.array([layer.checksum_seed for layer in layers], np.uint64).repeat(counts)
+            (data,) = self._read_ranges([(self.block_offsets.item(0), self.size)])
+            if not are_blocks_intact(data, self.block_offsets, seeds + self.block_ids):
+                raise CorruptPackError(self.path, "checksum mismatch in a block")
 
     def _read_ranges(self, ranges: list[tuple[int, int]]) -> list[memoryview]:
         if self._data is not None:

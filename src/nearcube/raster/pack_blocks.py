@@ -147,6 +147,19 @@ class Blocks(BlockIndex):
         return self.assemble_blocks(positions, buffers)
 
 
+def are_blocks_intact(data: memoryview, offsets: NDArray[np.int64], seeds: NDArray[np.uint64]) -> bool:
+    """Verify consecutive blocks in one pass; `seeds` include their ids. Beats a loop for small blocks."""
+    words = np.frombuffer(data, np.uint32).astype(np.uint64)
+    starts = (offsets[:-1] - offsets[0]) // 4
+    checksums = words[starts] | words[starts + 1] << 32
+    words[starts] = words[starts + 1] = 0
+    positions = np.arange(len(words), dtype=np.uint32) - starts.astype(np.uint32).repeat(
+        np.diff(offsets) // 4
+    )
+    words *= (2 * positions - 3) * np.uint32(CHECKSUM_MULTIPLIER)
+    return bool((seeds + np.add.reduceat(words, starts) == checksums).all())
+
+
 def accumulate_sizes(sizes: NDArray[Any]) -> NDArray[np.int64]:
     """Return the `len(sizes) + 1` offsets of consecutive items."""
     offsets = np.zeros(len(sizes) + 1, np.int64)

@@ -79,7 +79,6 @@ class TiffLayout:
     """Where the pixels are, and how they are encoded."""
 
     header_size: int  # The directories and their values lie before this offset.
-    image_header_size: int  # The same for the first directory alone.
     header_key: bytes  # Equal for files whose size, type, georeferencing and nodata value are equal.
     grid: TileGrid | None  # None for a file with strips or an internal mask, which is read whole.
     is_deflated: bool  # Then each tile ends with a checksum of its pixels.
@@ -87,10 +86,19 @@ class TiffLayout:
     has_differencing: bool
 
 
+def _get_byte_order(prefix: bytes | memoryview) -> str:
+    return "<" if prefix[:2] == b"II" else ">"
+
+
+def measure_first_directory(prefix: bytes) -> int:
+    """Return the offset at which the first directory and its values end, or raise `IncompleteHeaderError`."""
+    return _read_directories(memoryview(prefix), 1)[1]
+
+
 def parse_tiff_layout(prefix: bytes | memoryview) -> TiffLayout:
     """Parse the first bytes of a TIFF file. Raise `IncompleteHeaderError` if more are required."""
-    order = "<" if prefix[:2] == b"II" else ">"
-    (tags, *other_directories), end_offsets = _read_directories(memoryview(prefix), order)
+    order = _get_byte_order(prefix)
+    (tags, *other_directories), header_size = _read_directories(memoryview(prefix), _MAX_DIRECTORY_COUNT)
     # The flag is in the lowest byte and the others are 0, so the sum is right for either byte order.
     has_mask = any(sum(other.get(_SUBFILE_TYPE, (0, b""))[1]) & _MASK_SUBFILE for other in other_directories)
 
@@ -126,14 +134,12 @@ def parse_tiff_layout(prefix: bytes | memoryview) -> TiffLayout:
     header_key = bytes([has_mask]) + b"".join(
         b"%d:%d:%b" % (tag, len(value), value) for tag, (_, value) in tags.items() if tag not in _CONTENT_TAGS
     )
-    return TiffLayout(
-        end_offsets[-1], end_offsets[0], header_key, grid, is_deflated, is_directly_decodable, predictor == 2
-    )
+    return TiffLayout(header_size, header_key, grid, is_deflated, is_directly_decodable, predictor == 2)
 
 
-def _read_directories(prefix: memoryview, order: str) -> tuple[list[dict[int, tuple[int, bytes]]], list[int]]:
-    """Return each directory's element size and value bytes by tag, and the prefix size that includes each."""
-    header_size, end_offsets = 0, []
+def _read_directories(prefix: memoryview, max_count: int) -> tuple[list[dict[int, tuple[int, bytes]]], int]:
+    """Return each directory's element size and value bytes by tag, and the end of the last byte read."""
+    order, header_size = _get_byte_order(prefix), 0
 
     def read_bytes(offset: int, size: int) -> memoryview:
         nonlocal header_size
@@ -148,7 +154,7 @@ def _read_directories(prefix: memoryview, order: str) -> tuple[list[dict[int, tu
     entry = struct.Struct(order + ("HHQ8s" if is_big else "HHI4s"))
     (directory_offset,) = pointer.unpack(read_bytes(pointer.size, pointer.size))
     directories: list[dict[int, tuple[int, bytes]]] = []
-    while len(directories) < _MAX_DIRECTORY_COUNT:
+    while len(directories) < max_count:
         (entry_count,) = counter.unpack(read_bytes(directory_offset, counter.size))
         entries = read_bytes(directory_offset + counter.size, entry_count * entry.size + pointer.size)
         tags, locations = {}, []
@@ -162,8 +168,7 @@ def _read_directories(prefix: memoryview, order: str) -> tuple[list[dict[int, tu
         for offset, size, element_size, tag in sorted(locations, reverse=True):
             tags[tag] = element_size, bytes(read_bytes(offset, size))
         directories.append(tags)
-        end_offsets.append(header_size)
         (directory_offset,) = pointer.unpack(entries[-pointer.size :])
         if not directory_offset:
             break
-    return directories, end_offsets
+    return directories, header_size

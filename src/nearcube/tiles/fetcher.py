@@ -1,6 +1,7 @@
 """The fetcher process of a node: it owns the archive connections, and directs the ingest processes."""
 
 import asyncio
+import gc
 import itertools
 import logging
 import os
@@ -117,4 +118,5 @@ def main() -> None:
     connection = socket.socket(fileno=os.dup(sys.stdin.fileno()))
     # Ingest processes must not inherit the socket, or the daemon would not notice this process's death.
     os.dup2(os.open(os.devnull, os.O_RDONLY), sys.stdin.fileno())
+    gc.freeze()  # Full collections then skip the imported modules.
     asyncio.run(_serve_commands(connection))

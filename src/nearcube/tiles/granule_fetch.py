@@ -220,8 +220,10 @@ class GranuleFetch:
         size = source_tiff.USUAL_HEADER_BYTES
         while (prefix := self._read_prefix(size)).startswith(source_tiff.TIFF_SIGNATURES):
             try:
-                self._layout = source_tiff.parse_tiff_layout(prefix)
-                self._header_digest = xxhash.xxh3_64_intdigest(prefix[: self._layout.image_header_size])
+                directory_end = source_tiff.measure_first_directory(prefix)
+                self._header_digest = xxhash.xxh3_64_intdigest(prefix[:directory_end])
+                if (self._file.size or 0) > SMALL_FILE_BYTES or not self.is_complete:
+                    self._layout = source_tiff.parse_tiff_layout(prefix)
                 break
             except IncompleteHeaderError as error:
                 if error.required_size > min(source_tiff.MAX_HEADER_BYTES, self._file.size or 0):
@@ -262,4 +264,5 @@ class GranuleFetch:
             raise GranuleError("source_changed", "the file differs from the one that was fetched before")
         self.pin = pin
         header_size = self._layout.header_size if self._layout else 0
-        self._hints[self._granule.asset] = AssetHint(pin.size, header_size, self._allows_ranges())
+        may_allow_ranges = pin.size <= SMALL_FILE_BYTES or self._allows_ranges()
+        self._hints[self._granule.asset] = AssetHint(pin.size, header_size, may_allow_ranges)

@@ -2,7 +2,6 @@
 
 import logging
 from collections.abc import Collection, Iterable
-from pathlib import Path
 
 import numpy as np
 
@@ -121,10 +120,9 @@ def discard_damaged_packs(store: TileStore, names: Collection[str]) -> None:
 
 
 def _read_verified_pack(store: TileStore, name: str) -> bytes:
-    data = Path(store.paths.get_pack_path(name)).read_bytes()
-    pack = Pack(data)
-    for layer_key in pack.layers:
-        pack.read_blocks(layer_key)
+    with open(store.paths.get_pack_path(name), "rb", buffering=0) as file:
+        data = file.readall()
+    Pack(data).verify_blocks()
     return data
 
 

@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager, suppress
 from functools import lru_cache
 from pathlib import Path
+from weakref import WeakValueDictionary
 
 from aiohttp import web
 from prometheus_client import Counter
@@ -51,6 +52,7 @@ class TileService:
         self._receiver = DeliveryReceiver(self._store, disk)
         self._replicator = TileReplicator(settings, catalog, peers, self._store)
         self._fetcher = FetcherProcess(settings)
+        self._copy_locks: WeakValueDictionary[tuple[str, str], asyncio.Lock] = WeakValueDictionary()
 
     @property
     def size_bytes(self) -> int:
@@ -97,7 +99,7 @@ class TileService:
         return report
 
     @asynccontextmanager
-    async def open_tiles(self, unit: BuildUnit) -> AsyncIterator[dict[str, list[Path]]]:
+    async def open_tiles(self, unit: BuildUnit) -> AsyncIterator[dict[str, list[str]]]:
         """Yield the local pack paths of `unit` by scene key, protected from eviction.
 
         Copying them from another `tile_node` may raise `UnavailableError` or `OutOfSpaceError`.
@@ -105,9 +107,11 @@ class TileService:
         scene_keys = set(map(_get_scene_key, unit.scenes))
         with self._store.protect_entries([(unit.group_key, scene_key) for scene_key in scene_keys]):
             if unit.tile_node != self._node_name:
-                await self._copy_blocks(unit, await self._copy_small_entries(unit, scene_keys))
-            paths = await _THREADS.run(self._store.use_entries, unit.group_key, scene_keys)
-            yield {scene_key: list(map(Path, scene_paths)) for scene_key, scene_paths in paths.items()}
+                # Concurrent units of one group would each copy the same entries.
+                async with self._copy_locks.setdefault((unit.group_key, unit.tile_node), asyncio.Lock()):
+                    remaining_keys = await self._copy_small_entries(unit, scene_keys)
+                await self._copy_blocks(unit, remaining_keys)
+            yield await _THREADS.run(self._store.use_entries, unit.group_key, scene_keys)
 
     async def discard_packs(self, paths: Iterable[str | Path]) -> None:
         """Delete packs that a reader found damaged, and any other damaged pack of their groups."""

@@ -76,7 +76,7 @@ class BuildRun:
                     self._bundle = await inputs.enter_async_context(self._models.open_bundle(unit.bundle))
                 if not all(cell.saved_cube for cell in unit.cells):
                     packs = await inputs.enter_async_context(self._tiles.open_tiles(unit))
-                    self._pack_paths = encode({key: list(map(str, paths)) for key, paths in packs.items()})
+                    self._pack_paths = encode(packs)
             except Exception as error:
                 reports = [report_error(cell.cell.index, error) for cell in unit.cells]
             else:

@@ -57,8 +57,10 @@ def test_overlapping_subsets_merge_into_the_original(blocks):
 def test_pack_round_trip(tmp_path, blocks):
     empty = encode_blocks(create_layer(PIXELS, granule_id="empty"), PIXELS, ids=[])
     path = tmp_path / "pack"
-    path.write_bytes(b"".join(encode_pack([empty, blocks], {"name": b"value"})))
+    other = encode_blocks(create_layer(PIXELS, 32, "other"), PIXELS)
+    path.write_bytes(b"".join(encode_pack([empty, blocks, other], {"name": b"value"})))
     for pack in (Pack(path), Pack(path.read_bytes())):
+        pack.verify_blocks()
         assert pack.attachments == {"name": b"value"}
         assert len(pack.read_blocks(("empty", 0)).ids) == 0
         window = decode_window(pack.read_blocks(blocks.layer.key, [6, 7, 99]), 16, 16, 16, 32)
@@ -72,6 +74,8 @@ def test_any_flipped_bit_or_truncation_is_detected(blocks):
         for damaged in (flipped, data[:index]):
             with pytest.raises(CorruptPackError):
                 Pack(damaged).read_blocks(blocks.layer.key)
+        with pytest.raises(CorruptPackError):
+            Pack(flipped).verify_blocks()
 
 
 def test_newer_version_is_refused():

@@ -400,7 +400,7 @@ async def test_stolen_unit_copies_its_cells(harness, is_entry_small):
     owner, thief = harness.nodes["a"].service, harness.nodes["b"].service
     async with thief.open_tiles(unit), thief.open_tiles(unit) as paths:
         assert thief.evict(1 << 40) == 0
-        assert [path.stat().st_size for path in paths["scene"]] == [thief.size_bytes]
+        assert list(map(os.path.getsize, paths["scene"])) == [thief.size_bytes]
     await harness.check_cell(FIRST, "b")
     assert not await harness.is_stored(SECOND, "b")
     assert (
