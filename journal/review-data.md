@@ -46,9 +46,9 @@ laptop. So each variable is wrapped in a lazy cast. The test now requires a pred
 direct, or `HTTP_PROXY` without `NO_PROXY` would break the demo. The tests cover forwarding and the CONNECT request; a
 whole TLS tunnel was checked once with a local proxy and origin.
 
-**A first version that was wrong.** The mask fix first walked every TIFF directory. Overviews that `gdaladdo` appends lie
-after the pixels, so such files would all have been fetched whole. Now only a file without a nodata tag is walked. The
-price: a file with both a nodata value and a mask is read by its nodata value alone.
+**Masks and ranges.** The mask fix first walked every TIFF directory. Overviews that `gdaladdo` appends lie
+after the pixels, so such files would all have been fetched whole. The second walked only files without a nodata tag, and so
+ignored the mask of a file that has both. That was a wrong result, and the first version is back ([known-gaps.md](known-gaps.md)).
 
 ## Design
 
@@ -59,11 +59,9 @@ twins were found by listing equal top-level names across packages.
 
 ## Left as it is
 
-- A crop that is imported under an archive's item id replaces the whole asset, so cells outside it get nodata, but only
-  in requests whose region comes near the crop. Refusing it would block completing a fetch plan with crops.
+Cropped imports and the STAC export were first listed here; [known-gaps.md](known-gaps.md) has their fixes.
+
 - A file that answers 403 at planning and has no checksum or processing id gets the version of an absent file.
-- A STAC export writes its items one by one before it replaces the collection, and leaves unlinked items of an earlier
-  export. Deleting from that directory could destroy a user's files.
 - `Client.sample` replaces a request's whole `sample` section, including `features`.
 - Near twins that differ in a needed way: antimeridian splitting (strict for regions, lenient for footprints), the
   transformer caches of `spec` and `raster` (workers must not import pydantic), the two directory walks.
