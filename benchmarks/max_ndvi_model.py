@@ -15,5 +15,9 @@ def compute_max_ndvi(red, nir):
     return maximum
 
 
-def predict(cube):
-    return compute_max_ndvi(cube["B04"].values, cube["B08"].values)
+def predict(cube, repeat_count=1):
+    """A `repeat_count` above 1 gives the same answer at the CPU cost of a larger model."""
+    red, nir = cube["B04"].values, cube["B08"].values
+    for _ in range(repeat_count):
+        maximum = compute_max_ndvi(red, nir)
+    return maximum

@@ -39,6 +39,7 @@ def create_parser(description):
     parser.add_argument("--connections-per-node", type=int, default=4, help="for filling the tile stores")
     parser.add_argument("--checked-cells", type=int, default=2, help="cells of a job that the oracle checks")
     parser.add_argument("--oracle-cache", type=Path, required=True, help="directory for this archive's cubes")
+    parser.add_argument("--model-repeats", type=int, default=1, help="multiplies the CPU time of the model")
     parser.add_argument("--single-copy", action="store_true", help="make no second copy of tiles")
     parser.set_defaults(cores=os.cpu_count(), directory=tempfile.gettempdir())
     return parser
@@ -49,6 +50,7 @@ def create_request(options, directory, cell_count):
     request = create_reference_workload(
         options.seed, Path(tempfile.mkdtemp(dir=directory)), scale=1, cell_count=cell_count
     ).request
+    request["model"]["params"] = {"repeat_count": options.model_repeats}
     return request | {
         "dates": {"start": str(START), "end": str(START + datetime.timedelta(options.days - 1))}
     }

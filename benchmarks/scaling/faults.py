@@ -47,6 +47,7 @@ def main():
                 time.sleep(1)
             cluster.register_source()
             harness.log_progress(f"fill: {harness.format_json(cluster.fill_tiles(request))}")
+            cluster.delete_results()
             cluster.register_source(options.refetch_connections)
             runs["fault_free"].append(cluster.measure_build(request, checker))
             cluster.delete_results()

@@ -22,6 +22,7 @@ from nearcube.models import process_control
 from nearcube.models.libraries import list_distributions
 from nearcube.models.preload import preload_kind, preload_xarray
 from nearcube.models.runner_main import serve_calls
+from nearcube.service.priority import lower_priority
 
 _REQUEST_TIMEOUT = 10.0
 
@@ -136,6 +137,7 @@ def main() -> None:
     process_control.become_subreaper()
     server = _Server(socket.socket(fileno=int(listener_descriptor)), Path(scratch_directory))
     preload_xarray()
+    lower_priority()
     try:
         server.serve_clients(int(parent_pid))
     finally:

@@ -17,6 +17,7 @@ import psutil
 
 from nearcube.raster.compilation import compile_kernels
 from nearcube.service.logs import configure_logging
+from nearcube.service.priority import lower_priority
 from nearcube.worker.task_runner import serve_tasks
 
 
@@ -50,6 +51,7 @@ def main() -> None:
     configure_logging(sys.argv[1])
     faulthandler.enable()
     compile_kernels()
+    lower_priority()
     gc.collect()
     gc.freeze()  # A collection in a worker would otherwise copy every inherited page.
     with suppress(ConnectionError):
