@@ -23,6 +23,14 @@ class Api:
         ca_file = str(config_path.parent / config["ca_file"]) if "ca_file" in config else None
         self._pool = urllib3.PoolManager(num_pools=32, maxsize=16, retries=False, ca_certs=ca_file)
         self._url_cycle = itertools.cycle(self.urls)
+        self._failure_times = {}
+
+    def _select_url(self):
+        """Return the next controller, preferring one without a transport fault in the last 10 s."""
+        for url in itertools.islice(self._url_cycle, len(self.urls) + 1):
+            if get_time() - self._failure_times.get(url, 0) > 10:
+                break
+        return url
 
     def send_request(self, method, url, headers=None, timeout=5, **options):
         """Return the status and the response, or two Nones after a transport fault."""
@@ -41,9 +49,10 @@ class Api:
         """Return the JSON reply, trying the controllers in turn for as long as the API asks for a retry."""
         deadline = get_time() + RECOVERY_TIMEOUT
         while get_time() < deadline:
-            status, response = self.send_request(
-                method, next(self._url_cycle) + path, timeout=timeout, **options
-            )
+            url = self._select_url()
+            status, response = self.send_request(method, url + path, timeout=timeout, **options)
+            if status is None:
+                self._failure_times[url] = get_time()
             if status not in RETRY_STATUSES:
                 if status >= 300 and status not in accepted_statuses:
                     raise RuntimeError(f"{method} {path}: {status} {response.data[:500]}")
