@@ -58,8 +58,9 @@ writer now encodes the cells' own COGs.
 The scan remains for integer models without nodata: assuming 255 would erase a real class. Repeated runs also showed
 100 MB more resident memory each time, because the cell cache was in a reference cycle; it is now cleared explicitly.
 
-Left undone: an export runs on one core of one node. A float mosaic costs about 55 ms a cell, so 4,000 cells would take
-about 4 minutes (extrapolated from 4 and 40 cells).
+A float mosaic costs about 55 ms a cell, mostly in Deflate, so up to 8 threads compress its tiles. The writer alone, 4,096 x 4,096 px:
+1.60, 1.78, 1.62 s before and 0.36, 0.34, 0.46 s after, with about the same CPU and identical bytes. Reading and warping the cells still
+use one core.
 
 Cells of two UTM zones overlap. Per-field statistics subtract the outlines of the cells that precede a cell, instead of
 cutting at the zone's meridian. That also works for custom grids that overlap, and uses the other zone's cell where one
@@ -95,3 +96,11 @@ At 100,000 cells in headless Chromium, a canvas path for each cell took 284, 294
 scan-converts the cells into a buffer of cell indices when the view changes, and colours that through a palette: the
 median frame while zooming was 18.6, 17.1 and 18.9 ms (worst 61 ms; the display limit is 16.7). The buffer also answers
 clicks. WebGL was not tried.
+
+## Cubes for GDAL 3.10
+
+The guess was that GDAL 3.10 lacks only sharding. With one file for each chunk it still failed, with "Unsupported codec: bytes", which
+the final Zarr v3 specification requires. Zarr v2 takes the same Blosc frames, so `download --zarr-format 2` splits the verified shards
+while they are staged and rewrites the metadata. GDAL then finds the CRS, position, scale and nodata value. Readers of v2 mask the fill
+value, which would turn a `clear_count` of 0 into NaN, so counts and flags have no fill value and all of their chunks are written.
+It is not the default because a cube of 48 dates takes up to 576 chunk files instead of 12 shards.

@@ -60,6 +60,16 @@ The load rose from 30 to 40 between the columns.
   forest: 95 and 338 ms. With `only_execute_path_to_fetches`, which failed to help: 85 and 364. With the node
   removed: 18 and 280. It is now replaced by an identity at load.
 
+## Large arrays
+
+With 48 dates, `perf` put 40% of one job's CPU, over all processes, in the kernel's clearing of new pages. A band of more than 25
+full-size steps exceeds the 32 MiB mmap threshold, so each cell mapped and faulted it in again. The benchmarks above had 18 and 24 steps.
+Runners now raise the threshold. Their kernel time in a job's second and third run fell from 91 and 236 to 11 and 19 ms a cell.
+
+The threshold is at most a sixteenth of the model's memory limit, so that fragmentation stays small beside it. Between cells a runner
+keeps at most a quarter of its share of the node's memory, or 256 MiB, and nothing after 2 idle seconds. So each runner's first cell
+of a job still pays: with 4 cells a runner, a first run had 103 ms a cell before and 119 after.
+
 ## Decisions for correctness
 
 - **Bundles are uncompressed MessagePack.** Compressed bytes vary between library releases, which would change a

@@ -47,7 +47,7 @@ link to the staged file instead, and runs while the cube is synced and copied.
 A first trial of sending from the thread showed no gain (1.7-2.1 against 1.5-1.9). Measuring the floor showed that the
 sender was at 1.5-1.8 against 0.32-0.37, so we tried again. The thread sends for 50 ms and then hands the rest of its
 block to the event loop, so slow clients hold no thread. It also took a bulk read from one node from 0.57-0.84 to
-1.16-1.30 GB/s. Under TLS, asyncio owns the cipher state, so that path still goes through the event loop.
+1.16-1.30 GB/s. Under TLS, that path went through the event loop until the second round below.
 
 | | Floor: bare blocking sockets | Product | Share of an every-date cell (108 MB, 0.36 s) | Of a monthly cell (30 MB, 0.20 s) |
 |---|---|---|---|---|
@@ -61,6 +61,27 @@ TLS at 85%. Kernel TLS is not available on this machine. What remains is to stor
 End to end, 16 cells, two runs: one node 353-368 CPU-ms a cell (monthly 191-206), two nodes 834-876 (346-366). That is
 more than the copy explains: a quarter or more of these cells were moved to the other node with their tiles, and in a
 profile of one daemon, extracting those tiles held the interpreter lock longer than receiving the second copies did.
+
+### Second round
+
+Sender + receiver, CPU-s/GB, each row alternated by itself:
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Direct writes from a 2 MiB huge page, not 1 MiB of small pages | 2.14, 2.08, 2.14 | 1.69, 1.80, 1.70 | Yes; wall 2.3-2.4 to 1.7-1.8 s/GB |
+| Socket writes of at least 512 KiB | 1.69, 1.80, 1.70 | 1.89, 1.75, 2.11 | No |
+| TLS: the verifying thread encrypts and sends (sender only) | 2.53, 2.67, 2.53 | 1.43, 1.66, 1.85 | Yes |
+| TLS: receive 128 KiB a call and decrypt from memory (receiver only) | 2.62, 2.55, 2.50 | 2.60, 2.55, 2.70 | No: `experiments/node-io/` |
+
+The profile showed the receiver notifying the disk, more than copying. For TLS, the server's sessions now have a lock and a private
+output buffer, so a thread can encrypt while asyncio may close the connection. One bulk read rose from 0.37-0.46 to 0.56-0.71 GB/s;
+parallel streams were not measured. Checking that nothing is buffered below TLS needs a private attribute of asyncio. Without it the
+event loop sends as before, and a test fails. Wrong guess: that the receiver's two system calls for each record were its cost.
+
+Cubes are also 20% smaller ([pixel-path.md](pixel-path.md)). The derived shares are now about 42% (84 MB, 0.35 s) and 20% (26 MB,
+0.22 s), and under TLS about 100% and 50%. End to end, 36 cells on two nodes cost 43%, 65% and 85% more CPU than on one for every date
+(before: 95%, 72%), and 54%, 50% and 45% more for months (before: 51%, 49%). That includes any tiles that the nodes copy.
+**The target is still missed.**
 
 ## Small objects (`small_objects.py`: 40 kB in 100 extents, 100 a second, CPU of both nodes)
 

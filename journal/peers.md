@@ -66,3 +66,31 @@ had only four unequal tasks for four cores.
 
 **A wrong guess:** that the research's figures were the peers' best. Per cell these peers take 1.8 and 1.7 (odc-stac) and
 1.4 and 1.2 (script) CPU-seconds. Dividing by the old odc-stac figures would have doubled the claimed advantage.
+
+## Second comparison
+
+Commit b761ac8, seed 21, otherwise as above; the load was about 30. CPU-seconds:
+
+| | Every date | Monthly |
+|---|---|---|
+| odc-stac with Dask (start-up alone: 4.0) | 47.4, 35.6, 45.9 | 30.9, 46.0, 43.0 |
+| Source-major (start-up alone: 1.2) | 37.0, 27.9, 35.3 | 20.5, 26.3, 27.1 |
+| nearcube, first touch | 28.3, 18.2, 24.8 | 17.5, 22.5, 20.7 |
+| nearcube, resident | 4.7, 3.9, 6.1 | 2.3, 3.5, 3.4 |
+| odc-stac over resident, CPU (wall) | 9.9 (10.1) | 12.7 (13.3) |
+| Source-major over resident | 7.6 (7.2) | 7.8 (8.3) |
+| odc-stac over first touch | 1.9 (2.0) | 2.1 (2.2) |
+
+First touch still misses 3. In a profile of a fill over all processes, libdeflate has 40%, writes to the page cache 16%, the
+interpreter 12% and our kernels 10%. Inflating and building alone take about 85% of what the target allows ([fill.md](fill.md)).
+
+| Attempt | Before | After | Kept |
+|---|---|---|---|
+| The predictor as a vector prefix sum, ms a 1024 px tile | 0.47, 0.48, 0.45 | 0.12, 0.12, 0.12 | Yes; about 2% of a fill |
+| ISA-L instead of libdeflate, ms a tile | 6.8, 6.6, 7.4 | 8.0, 8.6, 7.9 | No |
+| zlib-ng | the same | 7.8, 7.9, 7.9 | No |
+| Packs written in aligned 1 MiB blocks, CPU-s/GB | 0.46, 0.50, 0.48 | 0.39, 0.43, 0.47 | No: under 1% of a fill |
+
+Not built: an inflater that interleaves several tiles without branches. By instruction counts it could gain 1.5 times on an idle
+core and nothing beside a busy hyperthread. Scattered cells and JPEG 2000 are unchanged. A lone cell touches 8 times its area in source
+blocks, which explains the factor of 6.5; JPEG 2000 was not profiled.

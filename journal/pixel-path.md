@@ -116,6 +116,81 @@ The first two are in `experiments/pixel-path/`, as patches against the code of t
 Three of the four bet on mispredicted branches. A likely reason that they lost is that a busy sibling hyperthread
 fills those stalls, so only the instruction count matters; an idle machine may rank them differently.
 
+## Second round
+
+The tables above are from before this round. The method is the same, with 4 cells x 5 rounds and no file write. Each
+row adds one change, and all but the last wrote identical bytes. The two columns ran under different loads.
+
+| Change | Monthly, ms | Every date, ms |
+|---|---|---|
+| Before | 40.8 (39.8-61.4) | 90.0 (82.8-90.7) |
+| Convert and place 64 pixels at a time, not 16 | 39.6 (37.7-57.9) | 88.1 (80.0-89.3) |
+| Average the middle values in integers | 39.5 (37.7-55.3) | 88.1 (85.1-89.2) |
+| Sort up to 7 dates in registers | 34.0 (32.6-49.9) | 87.3 (84.4-89.8) |
+| Shuffle 64 pixels at a time | 34.4 (33.1-50.1) | 85.0 (81.2-86.5) |
+| Store equal columns once (a separate run) | 34.6 to 33.9 | 92.0 to 78.8 |
+
+- **Equal columns: 20% fewer bytes**, 48.3 to 38.7 MB and 14.1 to 11.2 MB. The row above found a 20 m band's repeated rows, but its
+  repeated columns are too short for an LZ4 match. A Blosc frame states its own element size. With a pair of pixels as the element,
+  the shuffle makes the second half of each block a copy of the first, which is one match. I expected to trade CPU for bytes,
+  and both fell. By the ratio above, cubes are now about 5% smaller than with Blosc's LZ4. Grids whose columns do not pair up,
+  and gap-filled cubes, do not gain.
+- **Cross-zone bilinear, 410 (395-412) to 314 (305-323) ms.** Two horizontal neighbours are one 32-bit load, and the nearest
+  pixel is one of the four, so two gathers replace five. Cross-zone nearest fell from 190 to 146 by the rows above, so
+  about 50 ms of the gain is this change. It remains the slowest corner.
+- Wrong guess: that vectors four times as wide would matter. They gain 2-3%, the size of the noise.
+- Not kept: 3 or 6 dates in a call for full-size cells (76.7 against 76.5 and 78.3), and high malloc thresholds in the
+  worker (cross-zone 151 to 146, for up to 128 MiB more in each worker).
+
+### Both bounds
+
+The first bound counts no arithmetic. The second replaces its copy by checksums, decoding, medians and encoding, at the rates
+that they reach in the L2 cache: 65, 25, 37 and 2.5 GB/s. The last three are our own kernels, so it is a lenient bound.
+Four cells of seed 5, one series at a load of about 35:
+
+| Case | Build, ms | Moving bytes | With arithmetic | Build over each |
+|---|---|---|---|---|
+| Every date | 106 (99-111) | 21 | 36 | 5.1, 2.9 |
+| Monthly | 63 (59-73) | 10 | 17 | 6.3, 3.7 |
+
+**The target of 1.5 is missed against either.** The rates are the best of several short runs and the builds are medians, so load
+inflates the ratios. Without the write, an every-date build is about 40% LZ4 encoding, 40% reading and decoding, and 20% interpreter.
+
+### The whole system
+
+CPU ms a cell by process, user + kernel, from `perf` and `/proc`: 16 cells, 48 dates, 4 workers, second and third job.
+Before and after were separate series.
+
+| Process | Every date, before | After | Monthly, before | After |
+|---|---|---|---|---|
+| Workers | 162+50, 174+69 | 148+51, 143+45 | 127+29, 106+25 | 90+24, 97+26 |
+| Model runners | 56+91, 63+236 | 76+11, 70+19 | 20+4, 20+4 | 23+3, 21+6 |
+| Node daemon, with fsync | 11+19, 14+22 | 14+24, 18+26 | 9+9, 11+8 | 12+12, 14+15 |
+| All, with the controller and planner | 406, 599 | 340, 341 | 214, 188 | 182, 194 |
+
+The one large cost outside the pixel path was the runners' page faults; see [models.md](models.md).
+
+On a separate, otherwise idle virtual machine, `benchmarks.reference_pixels --seed 31 --side 6 --cores 8`, alternating a59d336 and
+b761ac8, CPU-seconds a cell. The first run of a59d336 exceeded my 190 s limit and has no figures.
+
+| | Before | After |
+|---|---|---|
+| Every date, resident | 0.44, 0.48 | 0.35, 0.44, 0.34 |
+| The same, as a cluster's first large job | 0.39, 0.44 | 0.55, 0.38, 0.37 |
+| Every date, cold page cache | 0.52, 0.67 | 0.50, 0.51, 0.45 |
+| Every date, first touch | 1.77, 2.26 | 1.72, 1.78, 1.74 |
+| Monthly, resident | 0.20, 0.26 | 0.27, 0.28, 0.25 |
+| The same, after a prefetch | 0.26, 0.22 | 0.22, 0.22, 0.25 |
+| Monthly, cold page cache | 0.30, 0.31 | 0.28, 0.34, 0.28 |
+| Monthly, first touch | 1.66, 1.72 | 1.55, 1.85, 1.57 |
+| MB a cell, every date and monthly | 105, 32 | 84, 26 |
+
+Only the bytes are beyond doubt here. Equal work varied by up to 45% even on that machine, every-date builds look 10-20%
+cheaper, and **monthly builds show no gain**.
+
+Not built: giving each worker the cells of one group, to save the cold first cell. It matters for small cells on a node with
+many workers, where the daemon is the limit anyway ([node-io.md](node-io.md)).
+
 ## Updates and memory
 
 | One month added to 18, three runs | Full build, ms | Update, ms | Share |
@@ -138,6 +213,9 @@ float32 variants compile at first use, so that the demo does not wait for them. 
 - Its files are not synced, so after a power loss a truncated one would stop a node from starting.
 - Two processes that save different signatures at once can pick the same file name. A bilinear call could then run
   the nearest kernel. This was reasoned from how it saves, not observed; loads now check the signature.
+
+A cache miss now locks that kernel's cache. Four processes that started together took 65, 61 and 66 CPU-s, and now take 22, 22
+and 24, in about the same wall time (18-23 against 19-24 s). The wait ends after 30 s, so a paused holder blocks nobody for good.
 
 ## Wrong answers found on the way
 
