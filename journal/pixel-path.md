@@ -136,8 +136,8 @@ row adds one change, and all but the last wrote identical bytes. The two columns
   and both fell. By the ratio above, cubes are now about 5% smaller than with Blosc's LZ4. Grids whose columns do not pair up,
   and gap-filled cubes, do not gain.
 - **Cross-zone bilinear, 410 (395-412) to 314 (305-323) ms.** Two horizontal neighbours are one 32-bit load, and the nearest
-  pixel is one of the four, so two gathers replace five. Cross-zone nearest fell from 190 to 146 by the rows above, so
-  about 50 ms of the gain is this change. It remains the slowest corner.
+  pixel is one of the four, so two gathers replace five. That change alone, in a noisier series: 542 (379-599) to
+  428 (304-454). It remains the slowest corner. Cross-zone nearest fell from 190 to 146 through the rows above.
 - Wrong guess: that vectors four times as wide would matter. They gain 2-3%, the size of the noise.
 - Not kept: 3 or 6 dates in a call for full-size cells (76.7 against 76.5 and 78.3), and high malloc thresholds in the
   worker (cross-zone 151 to 146, for up to 128 MiB more in each worker).
