@@ -116,7 +116,7 @@ class RunningCluster:
         """Build every cell of `request`, check a sample, and return the measures."""
         job, measures = self.measure_job(lambda: (client or self.client).submit(request), observe_status)
         status = job.get_status()
-        assert status.cubes.built == status.predictions.built == status.cells.total, status
+        assert status.cubes.built == status.predictions.built == status.cells.done, status
         checker.check_job(self.client.get_job(job.id), request)
         return measures
 
@@ -144,7 +144,8 @@ class RunningCluster:
             if seconds > logged_seconds + 15:
                 logged_seconds = seconds
                 harness.log_progress(f"{seconds:.0f} s: {cells.done} done, {status.progress}")
-        assert status.state == "done", (status, job.list_cells(failed_only=True)[:1])
+        # The lobes of a region of over 4,000 cells end just outside the archive.
+        assert status.failures.keys() <= {"no_imagery"} and cells.failed < cells.total / 100, status
         changes = [
             metrics - initial_metrics.get(name, Counter())
             for name, metrics in self.read_node_metrics().items()
@@ -153,11 +154,11 @@ class RunningCluster:
         cell_counts = [change["nearcube_node_cells_total"] for change in changes]
         return job, measures | {
             "wall_seconds": seconds,
-            "cells": cells.total,
+            "cells": cells.done,
             "local_fraction": 1 - status.progress.cells_moved / cells.total,
             "fetched_gb": status.progress.bytes_fetched / 1e9,
             "units": status.progress.units_dispatched,
-            "worker_seconds_per_cell": task_seconds / cells.total,
+            "worker_seconds_per_cell": task_seconds / cells.done,
             "worker_utilization": task_seconds / seconds / worker_count,
             "min_node_cells": min(cell_counts),
             "max_node_cells": max(cell_counts),

@@ -24,6 +24,9 @@ PAGE_TIMEOUT = 30.0
 
 _CHECKSUM_BYTES = 4
 _CONCURRENT_READS = 8
+# etcd sends a current watch one message for each revision, and a new watch its backlog in one message. A watch
+# of every key restarts when it is this many revisions behind (journal/scheduling.md).
+_MAX_WATCH_LAG = 100
 
 
 class CorruptValueError(UnavailableError):
@@ -116,7 +119,7 @@ class EtcdCatalog(Catalog):
             create = rpc.WatchCreateRequest(
                 key=key, range_end=key + b"\xff", start_revision=after_revision or 1
             )
-            stream = session.endpoint.watch.Watch()
+            stream, retry_delay = session.endpoint.watch.Watch(), 0.2
             try:
                 await session.wait_for(stream.write(rpc.WatchRequest(create_request=create)))
                 while (response := await session.wait_for(stream.read())) is not grpc.aio.EOF:
@@ -133,11 +136,16 @@ class EtcdCatalog(Catalog):
                     if changes:
                         after_revision = changes[-1].revision
                         yield changes
+                        is_current = after_revision == response.header.revision
+                        lag = self._selector.latest_revision - after_revision
+                        if not prefix and is_current and lag > _MAX_WATCH_LAG:
+                            retry_delay = 0.0
+                            break
             except (UnavailableError, grpc.aio.AioRpcError, asyncio.InvalidStateError) as error:
                 logger.debug("Restarting the watch of %r: %s", prefix, error)
             finally:
                 stream.cancel()
-            await asyncio.wait([session.ended], timeout=0.2)
+            await asyncio.wait([session.ended], timeout=retry_delay)
 
     async def close(self) -> None:
         await self._selector.close()

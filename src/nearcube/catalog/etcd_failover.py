@@ -61,6 +61,7 @@ class EndpointSelector:
         self._cluster_id = 0
         self._highest_generation = 0
         self._errors: dict[EtcdEndpoint, str] = {}
+        self.latest_revision = 0  # In the latest reply to a call.
         self._reply_time = 0.0  # Of the latest reply in the session's term.
         self._unanswered_since: float | None = None  # When the first call after that reply was sent.
         self._monitor = asyncio.create_task(self._monitor_quorum())
@@ -81,6 +82,7 @@ class EndpointSelector:
                     try:
                         response = await session.wait_for(send(session.endpoint))
                         self.check_header(session, response.header)
+                        self.latest_revision = response.header.revision
                         if response.header.raft_term == session.term:
                             self._reply_time, self._unanswered_since = time.monotonic(), None
                         return response

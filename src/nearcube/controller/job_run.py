@@ -12,7 +12,7 @@ from nearcube.controller.build_costs import BuildCosts, estimate_tile_bytes
 from nearcube.controller.group_tiles import GroupTiles
 from nearcube.controller.lineage import create_lineage, digest_request_fields
 from nearcube.controller.membership import Membership
-from nearcube.controller.object_index import ObjectIndex
+from nearcube.controller.object_index import IndexedObject, ObjectIndex
 from nearcube.controller.plan import Plan, PlanCell, PlanGroup
 from nearcube.spec.cells import CellGroup
 from nearcube.spec.records import JobRecord, ObjectRecord
@@ -34,6 +34,7 @@ class GroupRun:
     failures: dict[int, CellFailure] = field(default_factory=dict)
     attempt_counts: Counter[int] = field(default_factory=Counter)
     counts: Counter[str] = field(default_factory=Counter)  # The group's share of `JobRun.counts`.
+    records: dict[str, IndexedObject | None] = field(default_factory=dict)  # Cached while cells run.
     # The remaining fields are by node.
     replica_input_counts: dict[str, int] = field(default_factory=dict)  # Stored (cell, scene) pairs.
     tile_replicas: dict[str, int] = field(default_factory=dict)  # Cells whose tiles another node has too.
@@ -122,7 +123,9 @@ class JobRun:
     def mark_artifacts(self, object_ids: Iterable[str]) -> None:
         """Schedule a refresh of the groups whose records or claims changed."""
         for object_id in self._groups_by_artifact.keys() & object_ids:
-            self.dirty_groups.update(self._groups_by_artifact[object_id])
+            for group in self._groups_by_artifact[object_id]:
+                group.records.pop(object_id, None)
+                self.dirty_groups.add(group)
 
     def record_failure(self, group: GroupRun, failure: CellFailure) -> None:
         """Fail a cell for good."""
@@ -206,6 +209,8 @@ class JobRun:
                 queued[holders[0][0]] |= bit
                 for name in holders[0][1:]:
                     replicas[name] |= bit
+        if not group.running_mask:
+            group.records.clear()
         self._refresh_tiles(group)
         if ready_mask := group.unbuilt_mask & ~group.waiting_mask & ~group.running_mask:
             if self.is_prefetch:
@@ -227,14 +232,12 @@ class JobRun:
         self, group: GroupRun, objects: ObjectIndex, membership: Membership
     ) -> Iterator[tuple[PlanCell, list[ObjectRecord]]]:
         cells = group.plan.cells
-        object_ids = () if self.is_prefetch else [name for cell in cells for name in cell.artifact_ids]
-        saved = {
-            object_id: item.record
-            for object_id, item in objects.get_objects(object_ids).items()
-            if not membership.is_object_lost(item)
-        }
+        unread_ids = [name for cell in cells for name in cell.artifact_ids if name not in group.records]
+        if unread_ids and not self.is_prefetch:
+            group.records |= dict.fromkeys(unread_ids) | objects.get_objects(unread_ids)
         for planned in cells:
-            yield planned, [saved[object_id] for object_id in planned.artifact_ids if object_id in saved]
+            items = map(group.records.get, planned.artifact_ids)
+            yield planned, [item.record for item in items if item and not membership.is_object_lost(item)]
 
     def _refresh_tiles(self, group: GroupRun) -> None:
         group.waiting_mask = group.unbuilt_mask & ~group.running_mask
