@@ -57,3 +57,72 @@ Two first attempts failed:
 - Dropping the field from the controller's digest but not the node's gave stuck jobs: a failure, but not the intended
   one. It also showed that random requests rarely differ in the model's code alone (about 1 step in 50), so every run
   now ends with ten requests that each differ from a base request in one stamped field.
+
+## What it found
+
+The first 177 seeds gave 38 runs with a violation by the product, from six causes. None gave a wrong pixel.
+
+| Runs | First seed | Violation | State |
+|---|---|---|---|
+| 25 | 104700 | A cell that committed during a cancellation was shown as done, then as cancelled. It needs no fault | Fixed |
+| 7 | 104501 | With both holders down for seconds, done cells became pending; in 104802 a saved cube was rebuilt and overwritten | Fixed |
+| 5 | 104601 | A flipped bit in an extracted bundle changed the user's code. In a weight, it would have been saved as a wrong prediction | Fixed |
+| 2 | 104703 | Importing one asset of a scene with two processings hid the scene's other assets | Fixed |
+| 1 | 206104 | 401 for the valid token during a cluster's first start | Fixed |
+| 1 | 104503 | A full file system failed a cell as `worker_crashed` | See below |
+
+After the fixes, 256 runs on three later commits: 20 of the failed seeds again, and fresh ones, of which 75 had large
+files and 27 had only full disks and flipped bits. Another 21 were interrupted to free their machines, and not judged.
+253 passed. These were open when this entry was written:
+
+| Seed | Violation |
+|---|---|
+| 505602 (`--layout three --episodes 5 --faults full_disk full_disk flip_bits`) | ENOSPC while a runner copies the bundle fails the cell as `model_error`. Seed 104503 had passed its rerun without any fix: a passing rerun proves little, since a seed does not fix the interleaving |
+| 505602 | A flipped bit in a node's `catalog-identity` makes `gc` refuse until an operator acts |
+| 305710 | A `gc` on a paused, replaced leader reports the plan of a just deleted job as lost |
+
+Seed 306112 failed through a bug in the checker: a killed sibling process hid the paused node from the injector, which
+never resumed it.
+
+## Coverage
+
+Of 252 of those runs: 17,869 jobs, 129,648 cubes and 138,591 predictions compared, 48,874 model invocations (3 on a
+saved cell, all by nodes that could still hold the assignment), and 212 ranges refused with 412.
+
+| Fault | Took effect / injected | Fault | Took effect / injected |
+|---|---|---|---|
+| Node failpoints (all 19) | 439 / 487 | Member failpoints (all 7) | 67 / 67 |
+| Partition | 304 / 304 | Kill | 225 / 228 |
+| Pause | 226 / 232 | Full disk | 159 / 159 |
+| Clock skew | 103 / 112 | Power loss | 89 / 89 |
+| Flipped bits | 86 / 86 | Empty disk | 63 / 63 |
+| Old disk | 55 / 83 | Cluster restart | 34 / 34 |
+| Lost machine | 33 / 33 | Replaced granule (across a crash) | 431 / 651 (46 / 112) |
+| File outage, search outage | 130 / 259, 263 / 263 | 429, 500 | 143 / 289, 115 / 269 |
+| Stall, truncation | 72 / 259, 128 / 250 | Corruption, reprocessing | 50 / 310, 196 / 271 |
+
+Counting effects paid off. In the first 132 summarized runs `fetch.ranges_received` fired 0 times of 7, because files
+under 1 MiB are fetched whole: the checker had never tested a partial fill by range. Hence `--large-files`.
+`drop.deleted` fired 0 of 12; draining a node was the wrong guess, and a damaged copy plus `verify` reaches it. An old
+controller disk rarely counts (2 of 26), as its files seldom change within seconds. An archive fault counts only if a
+transfer meets it. No check was loosened or replaced.
+
+## Separate machines
+
+Five virtual machines of 2 cores with TLS and a service user, and a sixth for the archive and the clients. Three
+clocks were set off by +2 h, -90 s and -20 min during the first run, and stayed so.
+
+| Run | Faults | Result |
+|---|---|---|
+| 1, before the fixes | Clock steps, power loss on one, a 2-3 partition, power loss on all | Only the cancellation bug |
+| 2 | Power loss on all, a 2-3 partition | Passed |
+| 3 | Power loss on the machine with both leaders; then the next such machine destroyed | Passed. Commits resumed after 5.3 s and at most 6.8 s (target 10 s). None of 1,598 invocations was on a saved cell |
+
+The time runs from the call that injects the fault until a client sees a cell done whose model ran after the fault.
+On one machine, 33 lost machines of any role gave 0.4 to 7.6 s.
+
+## Not covered
+
+Cubes are 60 x 55 px, so no fault lands deep inside a large write. Only model runs are logged: a cube that is rebuilt
+and then discarded goes unseen. Round trips, bilinear resampling, draining, restores and `catalog recover` have their
+own tests only. The quick run takes 160-170 s on two contended cores.

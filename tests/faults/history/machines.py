@@ -97,7 +97,12 @@ class Machine:
             if role == "etcd":
                 processes = list_process_tree(self.find_daemon("catalog"))
                 return next((process for process in processes if process.name() == "etcd"), None)
-            children = self.supervisor.children()
+            # Reading a killed sibling's command line raises.
+            children = [
+                child
+                for child in self.supervisor.children()
+                if get_process_status(child) != psutil.STATUS_ZOMBIE
+            ]
             return next((child for child in children if ROLE_MODULES[role] in child.cmdline()), None)
         return None
 
