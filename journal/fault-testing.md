@@ -71,9 +71,9 @@ The first 177 seeds gave 38 runs with a violation by the product, from six cause
 | 1 | 206104 | 401 for the valid token during a cluster's first start | Fixed |
 | 1 | 104503 | A full file system failed a cell as `worker_crashed` | See below |
 
-After the fixes, 256 runs on three later commits: 20 of the failed seeds again, and fresh ones, of which 75 had large
-files and 27 had only full disks and flipped bits. Another 21 were interrupted to free their machines, and not judged.
-253 passed. These were open when this entry was written:
+After the fixes, 255 runs on three later commits: 21 of the failed seeds again, and fresh ones, of which 75 had large
+files and 24 had only full disks and flipped bits. Another 24 were interrupted to free their machines, and not judged.
+252 passed. These were open when this entry was written:
 
 | Seed | Violation |
 |---|---|
@@ -82,7 +82,7 @@ files and 27 had only full disks and flipped bits. Another 21 were interrupted t
 | 305710 | A `gc` on a paused, replaced leader reports the plan of a just deleted job as lost |
 
 Seed 306112 failed through a bug in the checker: a killed sibling process hid the paused node from the injector, which
-never resumed it.
+never resumed it. The bug is fixed; the seed has not been run to its end again.
 
 ## Coverage
 
