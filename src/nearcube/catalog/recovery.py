@@ -1,6 +1,7 @@
 """Detects that the catalog has lost records, so that `gc` does not delete the objects that they named."""
 
 import secrets
+import zlib
 from pathlib import Path
 
 from nearcube.catalog import keys
@@ -22,6 +23,12 @@ async def detect_replaced_catalog(catalog: Catalog, data_directory: Path, has_ob
         identity = secrets.token_hex(16).encode()
         await retry_unavailable(catalog.commit, {keys.IDENTITY: 0}, {keys.IDENTITY: identity})
     path = data_directory / _IDENTITY_FILE_NAME
-    if has_objects and path.exists() and path.read_bytes() != entry.value:
+    content = path.read_bytes() if path.exists() else b""
+    stored_identity = content.partition(b" ")[0]
+    if has_objects and content == _append_checksum(stored_identity) and stored_identity != entry.value:
         await record_recovery(catalog)
-    update_private_file(path, entry.value)
+    update_private_file(path, _append_checksum(entry.value))
+
+
+def _append_checksum(identity: bytes) -> bytes:
+    return b"%b %08x" % (identity, zlib.crc32(identity))

@@ -5,7 +5,7 @@ import asyncio
 from nearcube.catalog import keys
 from nearcube.controller.leader_state import LeaderState
 from nearcube.controller.plan import Plan
-from nearcube.errors import ConflictError, NotFoundError
+from nearcube.errors import ConflictError, NotFoundError, UnavailableError
 from nearcube.spec.encoding import decode
 from nearcube.spec.node_calls import Sweep, SweepResult
 from nearcube.spec.records import ImportRecord, JobRecord
@@ -69,6 +69,8 @@ async def _list_job_roots(state: LeaderState, jobs: list[JobRecord]) -> set[str]
             try:
                 plan = await state.nodes.read_record(job.plan, Plan)
             except NotFoundError as error:
+                if await state.view.catalog.get_entry(keys.JOBS + job.status.job_id) is None:
+                    raise UnavailableError("A job was deleted during the collection; repeat it") from error
                 message = f"The plan of job {job.status.job_id} is lost; run verify, or delete the job"
                 raise ConflictError(message) from error
             if job.status.kind == "prefetch":  # Its plan has stamps, but the job has no artifacts.
