@@ -60,3 +60,34 @@ The leader knows which nodes hold some tiles of a scene, not which blocks. Tryin
 many fills twice, so that is done only during an outage: the scene goes out with no connections, and the fill either
 completes or reports `needs_archive`. A held scene also gets a unit of its own, because a unit reports only when its last scene
 ends. A scene's targets succeed or wait together.
+
+## Python overhead with small files
+
+`benchmarks.reference_count --cells 400 --cores 6 --outage 1 --checked-cells 1`: 29,146 granules on four nodes, at load
+averages of 20 to 70. py-spy (`--gil --nonblocking`) put a quarter of the node daemons' samples in sending stolen groups.
+Each block's checksum was a NumPy call that releases the GIL, and nothing stopped concurrent units from copying one group twice.
+
+| Change | Gain by itself |
+|---|---|
+| A pack up to 256 KiB is verified in one pass | 410, 568, 475 to 147, 114, 112 microseconds a pack (median 75 kB), of which about 45 read its index |
+| The fetcher reads only the first TIFF directory of a small file | 81, 73, 72 to 18, 22, 19 microseconds a file |
+| Units of one group copy it in turn; pack paths stay strings; `gc.freeze` in the fetcher | Not measured separately |
+
+All together, in alternating runs after one warm-up run:
+
+| Measure | Before | After |
+|---|---|---|
+| Build, wall seconds | 41.7, 45.7, 50.3 | 30.9, 19.3, 27.4 |
+| Build, CPU seconds of all processes | 159, 162, 157 | 131, 85, 121 |
+| Prefetch, CPU seconds | 203, 183, 201 | 179, 176, 197 |
+| Whole run: node daemons | 100, 98, 92 | 75, 59, 72 |
+| Fetchers | 84, 79, 84 | 72, 63, 75 |
+| Three etcd members and their supervisors | 98, 91, 96 | 88, 67, 86 |
+| Ingest processes | 73, 66, 76 | 67, 64, 73 |
+| Three controllers | 50, 47, 49 | 47, 39, 45 |
+| Workers and model runners | 39, 33, 36 | 35, 31, 37 |
+
+The prefetch gain is within the noise: the profiled run, on slightly older code, took 122 CPU seconds, which I did not
+reproduce or explain. Workers still get only a tenth of the CPU. What remains is flat: hand-offs between threads, `http.client`, gRPC,
+and about 80 catalog transactions a second, of which pins are the most. Delaying pins to batch them was not tried, because a
+one-worker node has only four scenes in flight. The next step would be fills that pin, ingest and deliver several scenes at once.
