@@ -81,6 +81,9 @@ files and 24 had only full disks and flipped bits. Another 24 were interrupted t
 | 505602 | A flipped bit in a node's `catalog-identity` makes `gc` refuse until an operator acts |
 | 305710 | A `gc` on a paused, replaced leader reports the plan of a just deleted job as lost |
 
+Both `gc` refusals have since been fixed, with direct tests; the seeds were not rerun. The identity file has a checksum,
+and `gc` answers 503 if the job whose plan is absent has been deleted.
+
 Seed 306112 failed through a bug in the checker: a killed sibling process hid the paused node from the injector, which
 never resumed it. The bug is fixed; the seed has not been run to its end again.
 
