@@ -183,7 +183,7 @@ class SimulatedCluster:
             seconds = self._cell_seconds[job_id] * node.slowdown
             if tile_node != name:
                 seconds += (
-                    self.state.runs[job_id].costs.estimate_copy_seconds(COPY_BYTES_PER_SECOND)
+                    self.state.runs[job_id].costs.estimate_copy_seconds(self.state.copy_bytes_per_second)
                     * self.nodes[tile_node].slowdown
                 )
             node.finish_times[unit, object_id] = self.time + seconds

@@ -24,8 +24,8 @@ PAGE_TIMEOUT = 30.0
 
 _CHECKSUM_BYTES = 4
 _CONCURRENT_READS = 8
-# etcd sends a current watch one message for each revision, and a new watch its backlog in one message. A watch
-# of every key restarts when it is this many revisions behind (journal/scheduling.md).
+# etcd sends a current watch one message for each revision, and a new watch its backlog in one message.
+# A watch of every key restarts when it is this many revisions behind (journal/scheduling.md).
 _MAX_WATCH_LAG = 100
 
 

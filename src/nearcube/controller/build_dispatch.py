@@ -24,10 +24,10 @@ _REPLICA_MARGIN = 1.1  # A replica takes cells if their home would finish this m
 _REORDERED_GROUPS = 4  # A node builds its last groups in the order that leaves its replicas most to take.
 # Sending a cell's tiles costs its home more than building its cube, so a cell is copied only if a model or
 # other users make it take this many times as long as the copy.
-_COPY_MARGIN = 3.0
+_COPY_MARGIN = 1.5
 _COPY_LATENCY = 0.3
 _CONTENTION_MARGIN = 2.0  # A busy node copies cells only from one with this many more competing users.
-_STRAGGLER_RATIO = 4.0
+_STRAGGLER_RATIO = 3.0
 
 
 class BuildDispatcher:
@@ -76,7 +76,7 @@ class BuildDispatcher:
         self._run.revoked_ids |= unit.unfinished_ids
         for home, queued_mask in list(group.queued_masks.items()):
             if moved_mask := queued_mask & cell_mask:
-                tile_node = home if moved_mask & ~group.replica_masks.get(name, 0) else name
+                tile_node = self._choose_source(group, moved_mask, home, name)
                 create_build_unit(self._state, self._run, group, moved_mask, name, tile_node)
 
     @cached_property
@@ -159,21 +159,34 @@ class BuildDispatcher:
         ):
             while homes:
                 home = homes[0][1]
+                # From the end of the queue, so that other nodes copy the tiles of few groups.
+                group, cell_mask = next(reversed(run.queues[home].items()))
+                source = self._choose_source(group, cell_mask, home, name)
                 spare_count = loads.get_worker_count(name) + 1 - loads.count_assigned(name)
                 count = min(spare_count, math.ceil(run.queued_counts[home] / 2))
-                copy_seconds = _COPY_LATENCY + (copy_counts[home] / 2 + count) * self._copy_seconds
+                copy_seconds = _COPY_LATENCY + (copy_counts[source] / 2 + count) * self._copy_seconds
                 if copy_seconds + loads.estimate_completion(name, count) < loads.estimate_finish(home):
                     break
                 heapq.heappop(homes)
             else:
                 return
             if home not in loads.nodes or self._is_less_contended(name, home):
-                # From the end of the queue, so that other nodes copy the tiles of few groups.
-                group, cell_mask = next(reversed(run.queues[home].items()))
-                self._assign_cells(group, cell_mask, count, name, home)
+                self._assign_cells(group, cell_mask, count, name, source)
                 heapq.heappop(homes)
                 if run.queued_counts[home]:
                     heapq.heappush(homes, (-loads.estimate_finish(home), home))
+
+    def _choose_source(self, group: GroupRun, cell_mask: int, home: str, name: str) -> str:
+        """Return the node whose inputs node `name` uses: itself, or the holder that sends them soonest."""
+        holders = [home] + [
+            holder
+            for holder, replica_mask in group.replica_masks.items()
+            if not cell_mask & ~replica_mask and self._loads.is_available(holder)
+        ]
+        if name in holders:
+            return name
+        copy_counts, costs = self._state.units.copy_counts, self._run.costs
+        return min(holders, key=lambda holder: (copy_counts[holder] + 1) * costs.get_cell_seconds(holder))
 
     def _is_copy_cheap(self, home: str) -> bool:
         cell_seconds = self._run.costs.mean_seconds * (1 + self._loads.measure_contention(home))

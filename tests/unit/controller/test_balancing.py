@@ -5,7 +5,8 @@ import pytest
 from nearcube.catalog import keys
 from tests.support.scheduling import GROUP_CELL_COUNT, SimulatedCluster, SimulatedNode
 
-CUBE_SECONDS = 0.1  # Less than it pays to copy tiles for.
+CUBE_SECONDS = 0.1
+SLOW_BYTES_PER_SECOND = 100e6  # Copying a cell's tiles then takes longer than CUBE_SECONDS.
 MODEL_SECONDS = 5.0
 
 
@@ -26,7 +27,7 @@ def compute_optimum(cluster, cell_count, cell_seconds):
 
 @pytest.fixture
 def create_cluster(tmp_path):
-    def create(*slowdowns, time_step=0.025):
+    def create(*slowdowns, time_step=CUBE_SECONDS / 4):
         nodes = {chr(ord("a") + index): SimulatedNode(slowdown) for index, slowdown in enumerate(slowdowns)}
         return SimulatedCluster(tmp_path, nodes, time_step)
 
@@ -36,6 +37,7 @@ def create_cluster(tmp_path):
 @pytest.mark.parametrize("slowdowns", [(1,) * 8, (1, 2, 3, 1, 2, 1, 3, 2), (10, 1, 1, 1, 1, 1, 1, 1)])
 async def test_replicas_balance_unequal_nodes_without_copies(create_cluster, slowdowns):
     cluster = create_cluster(*slowdowns)
+    cluster.state.copy_bytes_per_second = SLOW_BYTES_PER_SECOND
     run = await cluster.add_job(create_ring(list(cluster.nodes), 3), CUBE_SECONDS)
     assert await cluster.run_jobs() < 1.15 * compute_optimum(cluster, run.cell_count, CUBE_SECONDS)
     assert run.totals["cells_moved"] == 0
@@ -43,6 +45,7 @@ async def test_replicas_balance_unequal_nodes_without_copies(create_cluster, slo
 
 async def test_cheap_cells_stay_on_their_only_holder(create_cluster):
     cluster = create_cluster(1, 1, 1)
+    cluster.state.copy_bytes_per_second = SLOW_BYTES_PER_SECOND
     await cluster.add_job(["a", "a"], CUBE_SECONDS)
     await cluster.run_jobs()
     assert cluster.built_counts == {"a": 2 * GROUP_CELL_COUNT}
@@ -114,6 +117,7 @@ async def test_new_groups_are_placed_in_proportion_to_workers(tmp_path):
 
 async def test_done_cells_stay_done_until_their_holders_are_given_up(create_cluster):
     cluster = create_cluster(1, 1)
+    cluster.state.copy_bytes_per_second = SLOW_BYTES_PER_SECOND
     run = await cluster.add_job(["a"], CUBE_SECONDS)
     await cluster.run_jobs()
     cluster.silence_nodes("a", 120)
