@@ -153,9 +153,9 @@ def main():
                 cell = checker.sample_cells(cluster.client.get_job(job_id).list_cells())[0]
                 cube, prediction = measure_python_calls(recorder, job_id, cell)
                 checker.check_cell(cell, request, cube, prediction.values)
-                xarray.testing.assert_equal(
-                    cube, xarray.open_zarr(directory / "results" / cell.cell_id / "cube.zarr")
-                )
+                downloaded = xarray.open_zarr(directory / "results" / cell.cell_id / "cube.zarr")
+                # In stored units, because open_cube gives float32 and open_zarr float64.
+                xarray.testing.assert_equal((cube * 10_000).round(), (downloaded * 10_000).round())
                 mosaic = rioxarray.open_rasterio(directory / "export.tif")[0]
                 np.testing.assert_array_equal(mosaic.sel(x=cube.x, y=cube.y), prediction)
             cluster.delete_results()

@@ -9,7 +9,7 @@ from nearcube.spec.stamps import ModelSpec
 
 
 class ModelFailure(CellFailureError):
-    """A model did not load or predict. With the reason "worker_crashed", the model is not at fault."""
+    """A model did not load or predict. With "worker_crashed" or "out_of_space", it is not at fault."""
 
 
 class ModelContractError(NearcubeError):
@@ -29,7 +29,9 @@ class Call(Record, frozen=True):
 class Reply(Record, frozen=True):
     """A call is answered with "accepted", then "loaded" if the model loads, then a final status."""
 
-    status: Literal["accepted", "loaded", "done", "error", "exited", "out_of_memory", "corrupt_cube"]
+    status: Literal[
+        "accepted", "loaded", "done", "error", "exited", "out_of_memory", "out_of_space", "corrupt_cube"
+    ]
     message: str = ""
     library_versions: dict[str, str] = {}
     files: dict[str, bytes] = {}

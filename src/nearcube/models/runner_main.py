@@ -3,7 +3,6 @@
 import faulthandler
 import importlib
 import os
-import shutil
 import signal
 import tempfile
 import traceback
@@ -26,6 +25,7 @@ from nearcube.models.tabular import TabularModel
 from nearcube.raster.dataset import open_cube
 from nearcube.spec.encoding import decode, encode
 from nearcube.spec.stamps import CubeStamp, ModelSpec
+from nearcube.storage.disk import is_out_of_space
 from nearcube.storage.marker import CorruptObjectError, Extent
 from nearcube.storage.object_file import ObjectReader
 
@@ -105,6 +105,8 @@ class _Runner:
             message = _format_exception(error, self._directory).encode(errors="backslashreplace").decode()
             if isinstance(error, MemoryError):
                 reply = Reply("out_of_memory", message)
+            elif is_out_of_space(error):
+                reply = Reply("out_of_space", message)
             else:
                 reply = Reply("error" if isinstance(error, Exception) else "exited", message)
         # By itself, glibc trims only the top of the heap.
@@ -120,8 +122,7 @@ class _Runner:
     def _execute_call(self, call: Call) -> Reply:
         if self._predictor is None:
             self._library_versions = get_library_versions(call.model, self._initial_distributions)
-            # In a private tree of links, files that the model creates do not change the shared bundle.
-            shutil.copytree(call.bundle_directory, self._directory, copy_function=os.symlink)
+            _link_bundle(Path(call.bundle_directory), self._directory)
             os.chdir(self._directory)
             self._predictor = _load_predictor(call.model, self._directory)
             self._loaded_data_size = process_control.get_data_size()
@@ -131,6 +132,17 @@ class _Runner:
         if call.cube_path is None:
             return Reply("done", library_versions=self._library_versions)
         return _predict_cube(self._predictor, call.cube_path)
+
+
+def _link_bundle(bundle_directory: Path, directory: Path) -> None:
+    """Create a private tree of links, in which files that the model creates do not change the bundle."""
+    directory.mkdir(parents=True)
+    for path in sorted(bundle_directory.rglob("*")):  # Not shutil.copytree, whose errors lose their errno.
+        link = directory / path.relative_to(bundle_directory)
+        if path.is_dir():
+            link.mkdir()
+        else:
+            link.symlink_to(path)
 
 
 def _predict_cube(predictor: Predictor, cube_path: str) -> Reply:
@@ -157,7 +169,6 @@ def serve_calls(
     """Answer calls until the channel closes or stays idle."""
     faulthandler.enable()
     faulthandler.register(signal.SIGUSR1)
-    scratch_directory.mkdir(parents=True)
     os.environ["HOME"] = os.environ["TMPDIR"] = tempfile.tempdir = str(scratch_directory)
     np.random.seed()  # Forked runners would otherwise share one sequence.
     importlib.invalidate_caches()

@@ -82,6 +82,8 @@ class RunnerProcess:
             self.is_usable = reply.status in ("done", "error", "corrupt_cube")
         if reply.status == "out_of_memory":
             raise self._create_memory_failure(call, reply.message)
+        if reply.status == "out_of_space":
+            raise self._create_failure("out_of_space", reply.message)
         self._call_count += call.cube_path is not None
         if reply.status == "corrupt_cube":
             raise CorruptObjectError(str(call.cube_path), reply.message)

@@ -94,7 +94,7 @@ class ModelHost:
             async with self.open_bundle(check.bundle) as bundle, self.guard_bundle(bundle):
                 versions = await _CHECK_THREADS.run(load_model, self.start_fork_server(), bundle.directory)
         except ModelFailure as failure:
-            error_type = UnavailableError if failure.reason == "worker_crashed" else InvalidRequestError
+            error_type = InvalidRequestError if failure.reason.startswith("model_") else UnavailableError
             raise error_type(failure.message) from failure
         return create_message_response(versions)
 

@@ -1,4 +1,5 @@
 import contextlib
+import errno
 import json
 import os
 import signal
@@ -10,6 +11,7 @@ import numpy as np
 import psutil
 import pytest
 
+from nearcube.models import runner_main
 from nearcube.models.fork_server import ForkServer
 from nearcube.models.libraries import get_library_versions
 from nearcube.models.protocol import ModelContractError
@@ -33,6 +35,7 @@ def has_exited(pid):
     ("statement", "reason", "message"),
     [
         ("raise KeyError('crop')", "model_error", "line 7, in predict.*KeyError: 'crop'"),
+        ("os.write(os.open('/dev/full', os.O_WRONLY), b'0')", "out_of_space", "No space left"),
         ("input()", "model_error", "EOFError"),
         ("sys.exit(0)", "model_crashed", "line 7, in predict.*SystemExit"),
         ("os._exit(3)", "model_crashed", "status 3"),
@@ -65,6 +68,19 @@ def test_fault_fails_one_cell(load_statements, cube_path, tmp_path, statement, r
     assert "output" in failure.value.message and len(failure.value.message) < 8000
     trigger.unlink()
     assert predict_values(model, cube_path) == {"value": 1}
+
+
+def test_a_full_disk_while_the_bundle_is_linked_keeps_its_errno(tmp_path, monkeypatch):
+    (tmp_path / "bundle" / "weights").mkdir(parents=True)
+    (tmp_path / "bundle" / "weights" / "layer").touch()
+
+    def raise_out_of_space(*_arguments):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    monkeypatch.setattr(os, "symlink", raise_out_of_space)
+    with pytest.raises(OSError) as failure:
+        runner_main._link_bundle(tmp_path / "bundle", tmp_path / "runner" / "model")
+    assert failure.value.errno == errno.ENOSPC
 
 
 def test_leak_from_earlier_cells_fails_no_cell(load_statements, cube_path):
