@@ -1,9 +1,10 @@
 """Runs every check on a history, and summarizes runs."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 
 from tests.faults.history import check_artifacts, check_jobs, check_pixels
+from tests.faults.history.requests import CUBE_FIELDS, get_label
 
 CHECKS = {
     name: function
@@ -31,6 +32,22 @@ def measure_commit_delay(index, fault_time):
     return min(done_times, default=math.inf) - fault_time
 
 
+def count_extended_cubes(index):
+    """Count the cubes first requested while the same cube with an earlier end date was saved."""
+    saved_cubes, is_extended_by_stamp = defaultdict(list), {}
+    for job, cell_id, cell in sorted(index.list_cells("done"), key=lambda entry: entry[0].submitted_at):
+        dates = job.variant["dates"]
+        earlier_jobs = saved_cubes[cell_id, get_label(job.variant | {"dates": dates["start"]}, CUBE_FIELDS)]
+        is_extended = any(
+            earlier_job.variant["dates"]["end"] < dates["end"]
+            and earlier_job.cell_times[cell_id] < job.submitted_at < earlier_job.delete_requested_at
+            for earlier_job in earlier_jobs
+        )
+        is_extended_by_stamp.setdefault(cell["cube_stamp"], is_extended)
+        earlier_jobs.append(job)
+    return sum(is_extended_by_stamp.values())
+
+
 def create_report(index):
     injected, effective = Counter(), Counter()
     for fault in index.events["fault"]:
@@ -47,9 +64,16 @@ def create_report(index):
     counts["jobs"], counts["cells done"] = len(index.jobs), len(index.list_cells("done"))
     counts["retry"] = sum(bool(event["retried_id"]) for event in index.events["submit"])
     counts["invocations on saved cells"] = len(check_artifacts.list_late_invocations(index))
-    counts["ranges refused with 412"] = sum(
-        event["refused_count"] for event in index.events["audit_finished"]
-    )
+    counts["cubes extended to a later end date"] = count_extended_cubes(index)
+    for event in index.events["audit_finished"]:
+        counts["ranges refused with 412"] += event["refused_count"]
+        counts["ranges inside a file"] += event.get("range_count", 0)
+    for event in index.list_successes("gc"):
+        counts["gc with tile eviction"] += event["evict_tiles"]
+        counts["objects deleted by gc"] += event["reply"]["deleted_objects"]
+        counts["gc that freed bytes and deleted no object"] += bool(
+            event["evict_tiles"] and event["reply"]["freed_bytes"] and not event["reply"]["deleted_objects"]
+        )
     losses = [fault for fault in index.events["fault"] if fault["name"] == "lose_machine"]
     return {
         "name": index.directory.name,

@@ -123,8 +123,15 @@ def record_history(options, seed, directory):
                     ):
                         time.sleep(options.duration)
             workload.run_final_audit()
-            refused_count = sum(transfer.status == 412 for transfer in archive.archive.get_transfers())
-            history.add_event("audit_finished", refused_count=refused_count)
+            transfers = archive.archive.get_transfers()
+            history.add_event(
+                "audit_finished",
+                refused_count=sum(transfer.status == 412 for transfer in transfers),
+                range_count=sum(
+                    transfer.status == 206 and 0 < transfer.start < transfer.end < transfer.file_size
+                    for transfer in transfers
+                ),
+            )
         except Exception as error:
             traceback.print_exc()
             history.add_event("run", error=type(error).__name__, message=str(error))
