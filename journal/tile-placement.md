@@ -19,7 +19,7 @@ of node differs; the patch is `experiments/tile-placement/by_source_tile.patch`.
 
 By itself, placement by group gains 2.8x here, and it costs nothing at the fill, because a scene's fetching node sends the
 packs over the network in both cases. Both rows are slightly flattered by blocks that earlier runs had copied to other nodes.
-With perfect balance the gain would be 5x; the rest is the 3 s of planning, first cells and last commits that every job pays.
+With perfect balance the gain would be 5x; most of the rest is the 3 s of planning, first cells and last commits that every job pays.
 
 The cost of groups is that blocks on their edges are stored twice. Both rows pay it, as packs are per group in both, so this
 experiment does not measure it.

@@ -21,7 +21,7 @@ Each line of the table had its own 16 machines.
 
 - Without any fault, two copies take 22-27 s where one takes 25-36 s (medians 24.1 and 31.8 s, a gain of 1.3x). The nodes
   differ in speed, and built 59 to 154 cells each instead of 100.
-- Ratios below 1 are an artefact: the victim also ran the benchmark's driver, and the second run of a pair has a warmer page
+- Ratios below 1 are noise or an artefact: the victim also ran the benchmark's driver, and the second run of a pair has a warmer page
   cache. Losing 1/16 of the workers for 60% of a run should cost 4%.
 - With a fast archive, one copy survived a loss better than we guessed. Fifteen nodes refetched while they would otherwise have
   waited for the slowest. Two more such runs are void, because the replaced victim held only 30 cells and had finished them.
@@ -57,4 +57,4 @@ restore copies right after a loss, but would read every index entry and copy reg
 - After a node is lost, or the leader changes during copies, a group has one copy until the next job uses it.
 - A copy that has lost one scene to eviction can no longer build, and only shortens a refill.
 - When the disks cannot hold two copies, groups beyond the free space keep one. The full-size reference request on 24 GB disks is
-  that case.
+  that case: resident, it had 90% of its cells after 58 s and the last after 133 s.
