@@ -98,6 +98,10 @@ of 200 machines (2.7 against 1.2 s). One leader suffices here. It would saturate
 
 ## Not done
 
+Four of 200 machines disappeared late in the full-size runs, either reclaimed by their host or out of memory. Early in the next build, 32
+sampled nodes used 3.1-5.7 GB without the page cache, and none had logged an out-of-memory kill. A node had used 2.0 GB during a
+small fill. We have no figures by process, so a leak is not ruled out.
+
 In the full-size reference request, a third of the cells were done when 98% of the bytes had arrived, so the build barely overlapped the
 fill. With 800 connections nearly every scene is assigned at once, and fill order has no effect. Its last 10% took 57 s, on the slowest
 machines, which had the only copies.
