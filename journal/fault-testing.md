@@ -21,7 +21,7 @@ raster is seeded by a digest of its input, code and parameter, so a wrong reuse 
 
 **A changing archive.** The first date has permanent gaps and only the last two dates change, so requests between
 them have one right answer, and the checks can demand equal stamps there. For the others, all cells of a job must
-match one subset of the (at most three) changes, which is the test for a mixed cube.
+match one subset of the (at most five) changes, which is the test for a mixed cube.
 
 | Need | Option | Result |
 |---|---|---|
@@ -87,6 +87,8 @@ and `gc` answers 503 if the job whose plan is absent has been deleted.
 Seed 306112 failed through a bug in the checker: a killed sibling process hid the paused node from the injector, which
 never resumed it. The bug is fixed; the seed has not been run to its end again.
 
+None of these is open now: see the [final check](#final-check).
+
 ## Coverage
 
 Of 252 of those runs: 17,869 jobs, 129,648 cubes and 138,591 predictions compared, 48,874 model invocations (3 on a
@@ -129,3 +131,79 @@ On one machine, 33 lost machines of any role gave 0.4 to 7.6 s.
 Cubes are 60 x 55 px, so no fault lands deep inside a large write. Only model runs are logged: a cube that is rebuilt
 and then discarded goes unseen. Round trips, bilinear resampling, draining, restores and `catalog recover` have their
 own tests only. The quick run takes 160-170 s on two contended cores.
+
+## Final check
+
+A second checker, who wrote neither the product nor the checks, ran commit `85c0c13`. Its only edit before the runs
+added coverage counters to the summary.
+
+| Runs | Seeds | Started | Judged | Failed |
+|---|---|---|---|---|
+| Default options | 900000 + 100 n + k, for n = 6..23 and k = 0..5 | 108 | 108 | 0 |
+| `--large-files` | 1000000 + 100 n + k, for n = 24..41 | 108 | 108 | 0 |
+| The options of 505602 | 1104201-1104205, 1104300-1104305 | 11 | 11 | 0 |
+| Earlier failures | 505602, 305710, 306112 | 3 | 3 | 0 |
+| Five separate machines | 1300001 | 1 | 1 | 0 |
+
+No failure in 230 runs bounds the rate at about 1.3% a run, with 95% confidence. The last three bugs appeared once each in
+255 runs, so their direct tests are better evidence for the fixes than these reruns are.
+
+| Coverage of the 230 runs on one machine | Count |
+|---|---|
+| Jobs; cubes and predictions compared | 16,398; 116,461 and 126,550 |
+| Partial fills: ranges strictly inside a file, from the archive's log; ranges refused with 412 | 32,069; 313 |
+| In-season updates: cubes first requested while one with an earlier end date was saved | 2,206 |
+| Exports read back | 2,047 |
+| `gc` calls; objects that they deleted | 3,022; 23,110 |
+| `gc` calls with tile eviction; those that freed bytes and deleted no object | 1,651; 587 |
+| Model invocations; those on a saved cell, all within the documented limit | 46,146; 3 |
+| Failpoints that fired: all 19 of nodes, all 7 of members | 377, 71 |
+| Effective partitions, kills, pauses, clock skews | 300, 245, 240, 109 |
+| Effective full disks, power losses, bit flips, empty disks, old disks | 109, 92, 92, 61, 40 |
+| Lost machines, after which commits resumed in 0.8 to 9.2 s | 30 |
+
+The update count shows that a base cube existed, not that the node copied from it. Eviction by a quota is not counted.
+
+The separate machines had, in order: clock steps of +2 h, -90 s and -20 min; power loss on one; a 2-3 partition for 12 s;
+power loss on all; a 5 s pause of the leader, to put both leaders on one machine; and that machine's destruction. None of
+1,220 invocations was on a saved cell.
+
+| Fault | Seconds until commits resumed |
+|---|---|
+| Power loss on one | 2.8 |
+| Partition | 7.3, followed by a second gap of 5.3 |
+| Power loss on all | 23.4 from the restart |
+| Machine with both leaders destroyed | 6.8 (target 10) |
+
+### Planted bugs again
+
+Three were reported at once. **`no_fencing` passed on seed 7**, with the options that had caught it before. Eight more
+runs, seeds 8 to 15, were fixed in advance to measure the rate: four reported it, so 4 of 9 in all. The 230 runs reached
+`commit.replicated` only 12 times, in any mode, and are therefore weak evidence about fencing. The direct tests are
+strong: removing the assignment's condition, the record's or the receipts' alone each fails a different test in
+`tests/unit/storage/test_commit.py`.
+
+### Changes made to the checker after failures
+
+No `check_*.py` file, nor the index, observer, readers or model, has changed since the checker's first commit. The oracle
+changed only for bilinear resampling, which these runs do not use.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `e857083` | `flip_bit` ignores any `OSError`; member failpoints are injected | As strict. It ignores more than sockets need, but a skipped flip is not counted as effective |
+| `53697c6` | Ten requests that differ in one stamped field | Stricter |
+| `da5aacc` | `no_fencing` removes every condition | **Weaker**: a planted bug that was missed became a larger one. The direct tests above cover the difference |
+| `da5aacc` | The planted stamp bug applies to nodes too | Stricter: the bug is now silent |
+| `0f1d24f` | More jobs during external faults | Stricter |
+| `436cf26` | Large files, two more archive changes, a trigger for `drop.deleted` | Stricter. More changes allow more archive states, but a job must still match one |
+| `63ade7e` | The checker's calls avoid a controller for 10 s after a transport fault | Same checks and timeouts, and observers still poll every controller. Slightly fewer writes reach one that has just returned |
+| `b2b2336` | The injector skips zombie processes | As strict |
+
+### Promises without a history check
+
+`docs/guarantees.md` now lists the features that only their own tests cover. The checks also have these limits:
+
+- Duplicate fetches and the connection cap are checked only before the faults, and in reruns after them.
+- A read or an import may fail as unavailable at any time while faults are being injected, even between two of them.
+  Required reads follow each episode, but no import is required to succeed. Here 912 of at most 920 did.
+- A mosaic is compared only on the cells in its own CRS, without clipping.
