@@ -40,7 +40,7 @@ the fill (3.5 ms a granule), and each node's daemon used 2.5 times the CPU of it
 
 docs/performance.md has the figures. They were taken on `8c15cbe` (against the baseline, cold builds, slow corners, two
 nodes), `39381d8` (peers, reference-count, commands) and `85c0c13` (planning, roofline). Between those commits only the
-scheduler, gc, the controller's view and the runner's handling of a full disk changed.
+scheduler, gc, the etcd watch and the runner's handling of a full disk changed.
 
 - CPU time fell by 6 to 38% everywhere, but two wall times rose: every date with a cold page cache (10.6 to 16.3 s) and
   monthly first touch (16.5 to 20.7 s). Neither was profiled. The candidates are the changed write path, and the short
