@@ -77,9 +77,10 @@ class DeliveryReceiver:
             raise
 
     def _install_packs(self, deliveries: list[Delivery]) -> list[DeliveryStatus]:
-        check_failpoint("fetch.packs_received")
+        protocol = "spare" if all(delivery.is_spare for delivery in deliveries) else "fetch"
+        check_failpoint(f"{protocol}.packs_received")
         statuses = self._store.install_deliveries(deliveries)
-        check_failpoint("fetch.packs_installed")
+        check_failpoint(f"{protocol}.packs_installed")
         if "stale" in statuses:
             delete_files(self._get_staged_sizes(deliveries))
         return statuses
