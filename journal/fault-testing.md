@@ -207,3 +207,12 @@ changed only for bilinear resampling, which these runs do not use.
 - A read or an import may fail as unavailable at any time while faults are being injected, even between two of them.
   Required reads follow each episode, but no import is required to succeed. Here 912 of at most 920 did.
 - A mosaic is compared only on the cells in its own CRS, without clipping.
+
+## A failpoint that fired in the wrong protocol
+
+After the final check, `test_granule_replaced_across_a_crash_is_never_mixed[packs_received]` failed once in three full
+runs. It expects the old version, because a fill pins before it delivers. The logs showed that the node had died 39 ms
+before the job was planned, while receiving the previous job's background tile copy, which shared the failpoint. So the
+file was replaced before its first fetch. The retained store confirmed it: all four cubes equal the new version, and
+none is mixed. Background copies now have the failpoints `spare.*`, and the test is unchanged. The history checker does
+not arm those yet. Six new seeds (99001 to 99006, three of them aimed at the two `fetch.packs_*` points) passed afterwards.
